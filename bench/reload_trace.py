@@ -5,7 +5,7 @@
     STEPS=FOLDER python -m bench.simulated_reload chat+borrow:3800 --seeds 1
     bench/reload_trace.py report FOLDER [SECONDS]
 
-As a command it is `ringserve`, whose agents note each step, round and first token. The report
+As a command it is `ringserve`, whose agents note each step, tick and first token. The report
 assumes the Tessaly profile's costs. A pair of figures is the old generation's and the new one's.
 """
 
@@ -20,7 +20,7 @@ FIXED_S, ROW_S = 0.008, 40e-6
 
 
 def patch(folder):
-    from ringserve.head import admission, service, timetable
+    from ringserve.head import admission, service
     from ringserve.host.agent import pipeline
 
     files = {}
@@ -46,38 +46,39 @@ def patch(folder):
     def _(_, self, stage, step, done, now):
         batch = step.buffers[0].batch
         place = batch.ring.generation, stage.index, int(batch.lane)
-        note("step", now, *place, step.size.rows, done.seconds, batch.hint.round, batch.number)
-
-    @after(timetable.Timetable, "_begin")
-    def _(this, self, last, epochs, now):
-        plan, work = this.plan, epochs[0].work
-        lost_s = plan.conditions.overhead_s, plan.conditions.jitter_s, plan.prefill_delay_s
-        sizes = plan.layout.microbatch_rows, plan.fullest.prefill_rows_per_s
-        note("round", now, plan.layout.period_s, *lost_s, *sizes, work.capacity.transit_s[1])
+        note("step", now, *place, step.size.rows, done.seconds, batch.number)
 
     @after(service.Service, "tick")
     def _(_, self, served_s, now, in_flight):
         work, cache = self.work, self.work.cache
-        blocked = sum(each.lacks_room for each in work.waiting)
-        state = work.queues.streams, cache.held, cache.size, work.waiting.rows, blocked
+        pace, waiting = work.pace, work.queues.waiting
+        rows, blocked = (sum(getattr(s, n) for s in waiting) for n in ("unsent_rows", "lacks_room"))
+        state = work.queues.streams, cache.held, cache.size, rows, blocked
+        if work.sessions:
+            sizes = pace.microbatches.rows, pace.prefill_rows_per_s, pace.transit_s, pace.step_rows
+            note("pace", now, pace.lap_s, pace.budget.overhead_s, pace.budget.slowness, *sizes)
         counts = work.tier._fetched, work.tier._failed, work.allocator.preemptions
         note("tick", now, self._ring.generation, *state, *counts)
 
     @after(admission.Admission, "judge")
-    def _(refusal, self, session, limits, trip_s, now):
+    def _(refusal, self, session, limits, now):
         rows = len(session.tokens), session.unsent_rows
         note("open", now, session.request.ring.generation, *rows, session.priority, bool(refusal))
 
+    first_tokens = {}
+
     @after(service.Service, "_finish")
-    def _(_, self, session, finish, now):
-        slow = now - session.first_token_at > (session.made - 1) * self.limits.token_gap_s
-        note("end", now, session.made, slow)
+    def _(_, self, session, finish):
+        now = self.totals.tokens._at
+        took_s = now - first_tokens.pop(session.id, now)
+        note("end", now, session.made, took_s > (session.made - 1) * self.limits.token_gap_s)
 
     @after(service.Service, "_begin_stream")
-    def _(_, self, session, index, finish, now):
+    def _(_, self, session, index, now):
+        first_tokens.setdefault(session.id, now)
         times_s = self.served_s - session.opened_at, now - session.first_sent_at
         rows = len(session.tokens), session.cached
-        is_late = session.first_token_late and session.request.purpose == "client"
+        is_late = times_s[0] > 2 + rows[0] / 4000 and session.request.purpose == "client"
         note("first", now, self._ring.generation, is_late, *times_s, *rows)
 
     return files
@@ -107,8 +108,8 @@ def read(folder):
 def figures(notes, seconds):
     import numpy as np
 
-    step, rounds, tick, opened, first, end = (
-        notes[kind] for kind in ("step", "round", "tick", "open", "first", "end")
+    step, pace, tick, opened, first, end = (
+        notes[kind] for kind in ("step", "pace", "tick", "open", "first", "end")
     )
 
     def pair(rows, figure):
@@ -127,18 +128,19 @@ def figures(notes, seconds):
         "streams": pair(tick, lambda rows: rows[:, 2].mean()),
         "prompt_rows/s": pair(clients, lambda rows: rows[:, 3].sum() / seconds),
         "warm": warming[warming[:, 5] == 0, 3].sum() / seconds,
-        "planned": rounds[:, 6].mean(),
+        "planned": pace[:, 5].mean(),
         "dec_fix%": 100 * len(decode) * FIXED_S / device_s,
         "dec_row%": 100 * decode[:, 4].sum() * ROW_S / device_s,
         "pre_fix%": 100 * len(prefill) * FIXED_S / device_s,
         "pre_row%": 100 * prefill[:, 4].sum() * ROW_S / device_s,
         "over%": 100 * overrun_s / device_s,
         "idle%": 100 - 100 * step[:, 5].sum() / device_s,
-        "round": 1000 * seconds / len(rounds),
-        "lost": 1000 * rounds[:, 2].mean(),
-        "jitter": 1000 * rounds[:, 3].mean(),
-        "seats": rounds[:, 5].mean(),
-        "transit": 1000 * rounds[:, 7].mean(),
+        "gap": 1000 * pace[:, 1].mean(),
+        "lost": 1000 * pace[:, 2].mean(),
+        "slowness%": 100 * pace[:, 3].mean(),
+        "seats": pace[:, 4].mean(),
+        "transit": 1000 * pace[:, 6].mean(),
+        "step": pace[:, 7].mean(),
         "took": pair(first, lambda rows: 1000 * np.median(rows[:, 4])),
         "queue": pair(tick, lambda rows: rows[:, 5].mean()),
         "no_room%": pair(tick, lambda rows: 100 * (rows[:, 6] > 0).mean()),
@@ -156,7 +158,7 @@ def report(folder, seconds="10"):
             kind: rows[(at <= rows[:, 0]) & (rows[:, 0] < at + seconds)]
             for kind, rows in notes.items()
         }
-        if len(part["open"]) and len(part["round"]):
+        if len(part["open"]) and len(part["pace"]):
             line = {"s": at} | figures(part, seconds)
             lines.append(
                 [each if isinstance(each, str) else f"{each:.0f}" for each in line.values()]

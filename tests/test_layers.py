@@ -4,6 +4,7 @@ Only an agent that is chosen as a copy holder loads SQLite, once it has been cho
 """
 
 import ast
+import graphlib
 import subprocess
 import sys
 from pathlib import Path
@@ -146,3 +147,15 @@ def test_only_the_start_of_each_kind_of_node_imports_migrate():
 def test_tests_share_helper_modules_and_never_import_each_other():
     for path in Path(__file__).parent.rglob("*.py"):
         assert not [name for name in imports(path) if ".test_" in name], path
+
+
+def test_the_head_has_no_cycle_of_imports_even_for_types():
+    paths = {
+        ".".join(path.relative_to(SOURCE.parent).with_suffix("").parts): path
+        for path in SOURCE.glob("head/**/*.py")
+    }
+    needs = {
+        name: [other for other in paths if within(imports(path), [other])]
+        for name, path in paths.items()
+    }
+    assert len(list(graphlib.TopologicalSorter(needs).static_order())) == len(paths)

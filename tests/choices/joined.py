@@ -165,10 +165,10 @@ class Joined(Pipeline):
     def _book(self, word):
         self.deliveries += [word.delivery] * word.is_last
 
-    def _start(self, index, step):
-        for *_, attached in step:
+    def _pass_on(self, index, step):
+        for *_, attached in step.batches:
             self._slices[index].attach(attached)
-        super()._start(index, step)
+        super()._pass_on(index, step)
 
     def _settle(self):
         self._obey()

@@ -70,9 +70,12 @@ def test_losses_replays_and_a_full_cache_change_neither_the_answer_nor_the_bill(
     ring, random = Joined(tiny, tmp_path, cache_rows=[192, 8192][seed % 2]), Random(seed)
     body = UNEVEN | STREAM | {"prompt": [STORY, STORY[::-1], "x"], "n": 3, "seed": seed}
     call = ring.post(body)
-    for _ in range(8):
-        ring.run(random.uniform(0.1, 0.3))
-        random.choice([ring.break_link, ring.lose_sessions])() if ring.head.epoch else None
+    for _ in range(2):  # In the small cache, the first losses may all come before the first entry.
+        for _ in range(8):
+            ring.run(random.uniform(0.1, 0.3))
+            random.choice([ring.break_link, ring.lose_sessions])() if ring.head.epoch else None
+        while not call.events:
+            ring.run(0.01)
     ring.run_dry()
     assert any(each.generated for each in ring.opens)
     assert call.answer["choices"] == ring.expected(body)["choices"]

@@ -6,7 +6,7 @@ import pytest
 
 from ringserve.backends.answer import Options
 from ringserve.backends.choices import Choices
-from ringserve.head.backlog import BURST_QUEUES
+from ringserve.head.door import BURST_QUEUES
 from ringserve.head.group import MAX_GROUP_BYTES, MAX_RING_BYTES
 from ringserve.protocol.link import MAX_UNSENT_BYTES
 from tests.choices.hoarding import HoardingRing
@@ -22,7 +22,7 @@ def choices(rows, tokens, n):
 def test_a_flood_of_choices_costs_another_tenant_none_of_its_targets(tokens):
     ring, flood, quiet = ModelRing(Shape()), [], []
     for _ in range(20):
-        flood += (ring.ask(16, tokens, choices=choices(16, tokens, 128)) for _ in range(3))
+        flood += (ring.ask(16, tokens, choices=choices(16, tokens, 128)) for _ in range(4))
         quiet.append(ring.ask(300, 40, tenant="quiet"))
         ring.run(0.3)
     ring.run(11)
@@ -61,7 +61,9 @@ def test_a_short_first_prompt_takes_no_list_past_the_limit_on_its_tenants_queue(
         ring.ask(sum(lengths), 1, choices=long_list)
         ring.run(1)
     limit_rows = BURST_QUEUES * ring.limits.queue_s / 0.001
-    assert ring.head.work.waiting.rows < limit_rows + 2 * sum(lengths)  # The oldest and the newest.
+    assert ring.head.work.devices.waiting.rows < limit_rows + 2 * sum(
+        lengths
+    )  # The oldest and the newest.
 
 
 def test_choices_that_outgrow_the_cache_together_take_turns_and_all_end():

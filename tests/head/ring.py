@@ -71,6 +71,20 @@ class Request:
         return self.on_time and mean_gap <= 0.2 and self.longest_gap <= 2
 
 
+@dataclass(eq=False)
+class Step:
+    batches: list
+    losses: int
+    layers_left: int = 0
+    layer_s: float = 0
+    began: float = 0
+    ends: float = 0
+
+    @property
+    def lane(self):
+        return self.batches[0][0].lane
+
+
 class Pipeline:
     def __init__(
         self,
@@ -97,7 +111,8 @@ class Pipeline:
         """Those of the first stage, which stand for every stage's."""
         self._checks = checks
         self._costs = [StageCost(index, step_s, row_s, 0) for index in range(depth)]
-        stages = tuple(Stage(f"h{index}", index, index) for index in range(depth))
+        self._layers = layers = 1 if folder else 8
+        stages = tuple(Stage(f"h{n}", n * layers, (n + 1) * layers - 1) for n in range(depth))
         self.head = Head(RING, Ring("ring", stages), self.limits, 1)
         self._scheduler = Scheduler()
         self._slices = [None] * depth
@@ -110,7 +125,7 @@ class Pipeline:
                 for stage in stages
             ]
         self._queues = [{lane: deque() for lane in Lane} for _ in stages]
-        self._busy = [False] * depth
+        self._busy = [None] * depth
         self._events = []
         self._order = itertools.count()
         self._sessions = itertools.count(2)
@@ -162,8 +177,9 @@ class Pipeline:
         self._settle()
 
     def make_urgent(self, request):
-        """As if it were about to pass the longest silence."""
-        self.head.work.waiting.urgent[self.head.work.sessions[request.session]] = None
+        """As if it had waited for as long as it may."""
+        work = self.head.work
+        work.devices.waiting.make_late(work.sessions[request.session], self.now)
 
     def break_link(self, down_s=0.05):
         """Lose every batch in flight, wherever it has got to."""
@@ -227,12 +243,16 @@ class Pipeline:
     def _settle(self):
         if self.head.wants_heartbeat:
             self._heartbeat()
-        if not self._busy[0] and not self.stopped:
-            if step := self._scheduler.next_step([self.head], self.now):
-                self._start(0, [self._filled(*each) for each in step])
+        first = self._busy[0]
+        is_free = not ((first and first.lane is Lane.DECODE) or self._queues[0][Lane.DECODE])
+        if is_free and not self.stopped:
+            may_prefill = not (first or self._queues[0][Lane.PREFILL])
+            if new := self._scheduler.next_step([self.head], self.now, may_prefill):
+                self._arrive(0, Step([self._filled(*each) for each in new], self._losses))
             elif self.now < (wake_at := self._scheduler.wake_at) != self._wake_at:
                 self._wake_at = wake_at
                 self.after(wake_at - self.now, lambda: None)
+            self._dispatch(0)
         self.head.take_returned_tables()
         for _, message in self.head.out:
             self._deliver(message)
@@ -249,30 +269,52 @@ class Pipeline:
         rows = self._slices[0] and np.empty((batch.rows, self._pin.row_bytes), np.uint8)
         return batch, table, rows, data[table.nbytes :]
 
-    def _start(self, index, step):
-        self._busy[index] = True
-        layers = self._slices[index]
-        tokens = layers.run([(table, rows) for _, table, rows, _ in step]) if layers else None
-        cost = self._costs[index]
-        took_s = cost.fixed_s + cost.row_s * sum(batch.rows for batch, *_ in step)
-        self.after(took_s, self._done, index, step, tokens, self._losses)
-
-    def _done(self, index, step, tokens, losses):
-        self._busy[index] = False
-        if losses == self._losses and index + 1 < len(self._busy):
-            self._queues[index + 1][step[0][0].lane].append(step)
-            self._dispatch(index + 1)
-        elif losses == self._losses:
-            tokens = tokens or [self._sample(table, attached) for _, table, _, attached in step]
-            results = [(b.lane, b.number, t) for (b, *_), t in zip(step, tokens, strict=True)]
-            self.rows_run += sum(batch.rows for batch, *_ in step)
-            self.head.returned(Returned(RING, step[0][0].epoch, results), self.now)
+    def _arrive(self, index, step):
+        """A decode step pauses prefill at the end of its present layer."""
+        cost, rows = self._costs[index], sum(batch.rows for batch, *_ in step.batches)
+        step.layers_left = self._layers
+        step.layer_s = (cost.fixed_s + cost.row_s * rows) / self._layers
+        self._queues[index][step.lane].append(step)
+        running = self._busy[index]
+        if running and running.lane is Lane.PREFILL and step.lane is Lane.DECODE:
+            layers = math.ceil((self.now - running.began) / running.layer_s)
+            if (ends := running.began + layers * running.layer_s) < running.ends - 1e-9:
+                self._end_at(index, running, ends)
         self._dispatch(index)
 
     def _dispatch(self, index):
         queue = self._queues[index][Lane.DECODE] or self._queues[index][Lane.PREFILL]
         if queue and not self._busy[index]:
-            self._start(index, queue.popleft())
+            self._busy[index] = step = queue.popleft()
+            step.began = self.now
+            self._end_at(index, step, self.now + step.layers_left * step.layer_s)
+
+    def _end_at(self, index, step, ends):
+        step.ends = ends
+        self.after(ends - self.now, self._done, index, step, ends)
+
+    def _done(self, index, step, ends):
+        if self._busy[index] is not step or step.ends != ends:
+            return
+        self._busy[index] = None
+        step.layers_left -= round((ends - step.began) / step.layer_s)
+        if step.losses == self._losses and step.layers_left:
+            self._queues[index][step.lane].appendleft(step)
+        elif not step.layers_left:
+            self._pass_on(index, step)
+        if index or self._queues[0][Lane.DECODE]:  # The head may have a microbatch to send first.
+            self._dispatch(index)
+
+    def _pass_on(self, index, step):
+        layers, batches = self._slices[index], step.batches
+        tokens = layers.run([(table, rows) for _, table, rows, _ in batches]) if layers else None
+        if step.losses == self._losses and index + 1 < len(self._busy):
+            self._arrive(index + 1, step)
+        elif step.losses == self._losses:
+            tokens = tokens or [self._sample(table, attached) for _, table, _, attached in batches]
+            results = [(b.lane, b.number, t) for (b, *_), t in zip(batches, tokens, strict=True)]
+            self.rows_run += sum(batch.rows for batch, *_ in batches)
+            self.head.returned(Returned(RING, batches[0][0].epoch, results), self.now)
 
     def _sample(self, table, attached):
         self._samplers |= {seat: session for session, seat, _ in samplers(attached)}

@@ -2,7 +2,7 @@
 
 import pytest
 
-from ringserve.head.capacity import Capacity
+from ringserve.head.pace import Pace
 from tests.head.closed_loops import loop, refusals, slow_ring
 
 GROWTH = (30, 30), (36, 150)
@@ -77,13 +77,13 @@ def test_clients_that_start_together_are_all_read_within_the_longest_wait():
     assert not refusals(ring, last_s=150)
 
 
-def test_a_brief_fall_in_the_planned_rate_refuses_no_client(monkeypatch):
-    def falls(capacity, *arguments, follow=Capacity.follow):
-        follow(capacity, *arguments)
-        capacity.prefill_rows_per_s /= 8
+def test_a_brief_fall_in_the_expected_rate_refuses_no_client(monkeypatch):
+    def falls(pace, *arguments, follow=Pace.size_prefill):
+        follow(pace, *arguments)
+        pace.prefill_rows_per_s /= 8
 
     ring = slow_ring()
-    ring.after(20, monkeypatch.setattr, Capacity, "follow", falls)
+    ring.after(20, monkeypatch.setattr, Pace, "size_prefill", falls)
     ring.after(22, monkeypatch.undo)
     loop(ring, [(30, 40)])
     assert not refusals(ring, last_s=40)

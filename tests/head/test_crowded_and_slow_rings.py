@@ -53,7 +53,7 @@ def test_a_ring_that_has_slowed_refuses_a_stream_before_its_gateway_would_send_a
     assert max((each.ended_at - each.arrived for each in refused), default=0) < ANNOUNCE_S
 
 
-@pytest.mark.parametrize(("clients", "at_s"), [(55, 38), (120, 41)])
+@pytest.mark.parametrize(("clients", "at_s"), [(55, 32), (120, 33)])
 def test_a_ring_that_has_paused_serves_the_streams_that_have_had_their_200(clients, at_s):
     ring = slow_ring()
     ring.after(at_s, setattr, ring, "stopped", True)
@@ -70,7 +70,7 @@ def test_a_long_prompt_delays_no_refusal_of_those_that_streams_shut_out():
     ring.run(0.5)
     for _ in range(2500):
         ring.ask(50, 300, generated=5)
-    while ring.head(1).work.waiting.replaying or not ring.plan.crowded:
+    while ring.report(1).replaying or not ring.is_crowded:
         assert ring.now < 30
         ring.run(0.25)
     short = ring.ask(400, 100)

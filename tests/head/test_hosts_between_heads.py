@@ -17,7 +17,7 @@ def agent():
 def test_the_new_head_hears_who_drains_and_the_old_one_what_it_may_keep(agent, leaves):
     draining(agent)
     keeps = EPOCH, bitmap_of([0], range(100))
-    claims = (Claim("a", 1, 1, 90),)
+    claims = (Claim("a", 1, 90),)
     agent.hear(Heartbeat(RING, (1, 10), None, keeps=keeps, claims=claims))
     agent.hear(Heartbeat(MOVED, (1, 11), None, leaves=leaves))
     agent.hear(Heartbeat(RING, (1, 12), None, keeps=keeps, claims=claims))

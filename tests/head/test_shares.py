@@ -65,7 +65,7 @@ def test_a_reload_of_a_crowded_ring_leaves_another_tenant_its_share():
     for _ in range(600):
         ring.ask(1, 2000, tenant="a")
     ring.run(15)
-    assert ring.plan.crowded
+    assert ring.is_crowded
     ring.load(2)
     ring.run(5)
     tiny = offer(ring, 1, 20, 10, 5, tenant="b", generation=2)

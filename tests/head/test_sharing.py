@@ -161,12 +161,12 @@ def test_lasting_overload_is_refused_at_once_and_the_rest_is_on_time():
 
 def test_lasting_overload_takes_nearly_as_many_rows_as_the_ring_can_read():
     ring = small()
-    ring.offer(40, 40, 100, 2)
+    ring.offer(40, 55, 100, 2)
     ring.run(2)
     rows = ring.rows_run
     ring.run(8)
     backlogged_rows_per_s = (ring.rows_run - rows) / 8
-    ring.run(30)
+    ring.run(45)  # By then the door has been tried once.
     during = ring.offer(40, 20, 100, 2)
     ring.run(25)
     assert sum(each.on_time for each in during) * 101 > 0.85 * 20 * backlogged_rows_per_s
@@ -199,7 +199,7 @@ def test_refusals_and_rests_end_with_the_crowd_that_caused_them():
     steady = [ring.offer(rate, 120, 50, 30, tenant=name) for name, rate in (("a", 3), ("b", 1))]
     crowd = ring.offer(200, 5, 3, 60, tenant="a")
     ring.run(6)
-    assert ring.head.work.shares.is_throttling
+    assert any(each.is_slowed for each in ring.head.work.tenants)
     while not all(request.finished or request.ended for request in crowd):
         ring.run(0.25)
     ended_at = ring.now
@@ -207,7 +207,7 @@ def test_refusals_and_rests_end_with_the_crowd_that_caused_them():
     later = [each for requests in steady for each in requests if each.arrived > ended_at]
     assert len(later) > 60
     assert not refused(later)
-    assert not ring.head.work.shares.is_throttling
+    assert not any(each.is_slowed for each in ring.head.work.tenants)
 
 
 def test_warming_takes_only_idle_time_and_a_trial_is_never_refused():
@@ -312,7 +312,7 @@ def test_a_quiet_tenant_keeps_its_pace_beside_replays_at_full_speed(count, rows,
     assert sum(request.good for request in quiet) >= 0.9 * len(quiet) > 0
 
 
-def test_a_replay_that_waits_for_room_in_the_cache_leaves_the_rounds_alone():
+def test_a_replay_that_waits_for_room_in_the_cache_slows_no_stream():
     ring = small(cache_rows=20_000)
     ring.ask(8000, 2500, options=FIXED, tenant="big")
     ring.run(8)
@@ -320,7 +320,7 @@ def test_a_replay_that_waits_for_room_in_the_cache_leaves_the_rounds_alone():
     replay = ring.replay(13_000, 5, tenant="big", waited_s=40)
     for _ in range(10):
         ring.run(2)
-        assert not ring.head.epoch.work.shares.replays_lead
+        assert not any(each.is_slowed for each in ring.head.work.tenants)
     ring.run_dry()
     assert replay.finished
 
@@ -374,3 +374,13 @@ def test_a_prompt_that_a_recovery_held_up_starts_or_is_refused_within_stall_s():
     assert all(request.tokens or request.ended == "overloaded" for request in held)
     ring.run_dry()
     assert sum(request.finished for request in held) == sum(bool(each.tokens) for each in held) > 0
+
+
+def test_an_overload_sheds_new_conversations_before_later_turns():
+    ring = small()
+    new, later = ring.offer(30, 60, 100, 2), ring.offer(12, 60, 100, 2, later_turn=True)
+    ring.run(65)
+    new, later = new[len(new) // 2 :], later[len(later) // 2 :]
+    assert sum(each.on_time for each in later) > 0.85 * len(later)
+    assert len(refused(later)) < 0.05 * len(later)
+    assert len(refused(new)) > len(new) / 2 and at_once(new)

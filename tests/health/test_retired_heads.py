@@ -1,20 +1,9 @@
-"""A timetable may remember a retired head's last step for as long as the agent runs."""
+"""A head that has retired leaves nothing behind in its agent."""
 
 import gc
 import weakref
 
-from ringserve.head.work import Work
 from tests.safeguards.rig import RETIRED, RING, Leader
-
-
-def test_a_retired_head_keeps_no_later_one_alive():
-    agent = Leader()
-    remembered, later = agent.head.work.shares, Work(8).shares
-    remembered.meet([later], agent.now)
-    agent.assign(sequence=2, tombstones=RETIRED)
-    later = weakref.ref(later)
-    gc.collect()
-    assert later() is None
 
 
 def test_a_retired_head_frees_its_index_of_the_cache():

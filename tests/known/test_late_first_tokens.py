@@ -30,7 +30,7 @@ def test_a_first_token_or_a_refusal_comes_within_20_s_while_streams_fill_every_r
     for _ in range(2500):
         ring.ask(50, 300, generated=5)
     ring.run(15)
-    given(ring.plan.crowded)
+    given(ring.is_crowded)
     ring.ask(1000, 10, generated=5)
     ring.run(35)
     assert all(min(r.first, r.refused) - r.arrived < 20 for r in requests + long_ones)
@@ -55,5 +55,5 @@ def test_a_long_prompt_changes_no_stage_s_learnt_cost_by_5_percent():
     ring.ask(128_000, 20)
     for _ in range(56):
         ring.run(0.5)
-        costs = [each.of(Size(PROBE_ROWS)) for each in ring.plan.conditions.costs.stages]
+        costs = [each.of(Size(PROBE_ROWS)) for each in ring.pace.budget.costs.stages]
         assert costs == pytest.approx([0.008 + PROBE_ROWS * 40e-6] * 12, rel=0.05)

@@ -147,7 +147,7 @@ class Leader(Agent):
         for _ in range(20):
             self.heartbeat()
             self.finish()
-            if self.head.epoch and self.head.epoch.costs:
+            if self.head.epoch and self.head.epoch.serves:
                 return self.out.clear()
         raise RuntimeError("the head never became healthy")
 

@@ -235,8 +235,8 @@ def test_a_sessions_rows_are_never_in_both_lanes(agent):
     work = agent.head.work
     agent.now += LAPSE_S  # With no lease the agent takes no rows itself.
     agent.open(1, range(100))
-    assert work.batcher.take_prefill(10, Lane.PREFILL, agent.now)
-    assert not work.batcher.take_prefill(10, Lane.DECODE, agent.now)
+    assert work.batcher.take_prefill(work.devices.waiting, 10, Lane.PREFILL, agent.now)
+    assert not work.batcher.take_prefill(work.devices.waiting, 10, Lane.DECODE, agent.now)
 
 
 def test_no_session_is_given_the_blocks_that_probes_write(agent):

@@ -175,8 +175,12 @@ class ModelRing:
         return self.head(generation).report(True, self.now + self._skew["h0"])
 
     @property
-    def plan(self):
-        return self.cores["h0"]._host.slots["ring", 0]._scheduler._timetable._round.plan
+    def pace(self):
+        return self.head(1).work.pace
+
+    @property
+    def is_crowded(self):
+        return any(each.is_slowed for each in self.head(1).work.tenants)
 
     def pause(self, host, seconds):
         self._paused[host] = self.now + seconds

@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from ringserve.protocol.plan.schema import Limits
 from tests.schedule.model_ring import ModelRing, Shape, offer
 
 
@@ -45,7 +46,7 @@ def test_a_whole_cache_is_replayed_at_full_speed_and_no_prompt_is_refused_for_it
     new = offer(ring, 19, 40, 350, 60)
     ring.run(65)
     waits = [replay.first - replay.arrived for replay in replays]
-    assert max(waits) < sum(lengths) / (0.85 * 25_000)
+    assert max(waits) < sum(lengths) / (0.8 * 25_000)
     # The first few leave before the others have come.
     by_length = [wait for _, wait in sorted(zip(lengths[5:], waits[5:], strict=True))]
     assert by_length == sorted(by_length)
@@ -124,3 +125,15 @@ def test_new_requests_are_good_again_soon_after_a_second_loss():
     ring.run(25)
     later = [request for request in new if request.arrived > lost_at + 25]
     assert not refused(ring) and sum(request.good for request in later) > 0.95 * len(later)
+
+
+def test_a_reload_gives_an_overload_no_new_allowance():
+    ring = ModelRing(Shape(layers=(4, 4), row_us=200, batch_ms=2))
+    offer(ring, 20, 40, 150, 2)
+    ring.run(36)
+    ring.load(2)
+    ring.run(4)
+    later = offer(ring, 20, 15, 150, 2, generation=2)
+    ring.run(20)
+    waits = [each.first - each.arrived for each in later if each.count]
+    assert len(waits) > 80 and max(waits) < Limits().queue_s

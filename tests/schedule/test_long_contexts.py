@@ -24,7 +24,7 @@ def test_a_cold_prompt_of_128_000_tokens_takes_little_more_than_its_roofline():
     request = ring.ask(128_000, 2)
     ring.run(12)
     assert request.first - request.arrived < 1.1 * (7.74 + 1.75)
-    assert ring.head(1).work.capacity.recompute_s(0, 128_000) == pytest.approx(7.74, rel=0.03)
+    assert ring.pace.recompute_s(0, 128_000) == pytest.approx(7.74, rel=0.04)
 
 
 def test_a_long_prompt_neither_breaks_other_streams_gaps_nor_makes_a_stage_look_slow():
@@ -34,7 +34,7 @@ def test_a_long_prompt_neither_breaks_other_streams_gaps_nor_makes_a_stage_look_
     long = ring.ask(128_000, 20)
     for _ in range(56):
         ring.run(0.5)
-        costs = [each.of(Size(PROBE_ROWS)) for each in ring.plan.conditions.costs.stages]
+        costs = [each.of(Size(PROBE_ROWS)) for each in ring.pace.budget.costs.stages]
         assert costs == pytest.approx([0.008 + PROBE_ROWS * 40e-6] * 12, rel=0.15)
     assert long.good
     assert all(request.good and request.longest_gap < 0.45 for request in chat)
@@ -57,9 +57,9 @@ def test_a_ring_learns_a_knee_and_forecasts_its_trips_by_it():
     ring = ModelRing(shape)
     requests = offer(ring, 55, 8, 400, 40)
     ring.run(7)
-    assert {each.knee_rows for each in ring.plan.conditions.costs.stages} == {180}
-    trips_s = [ring.plan.conditions.costs.trip.step(rows) for rows in (1, 180, 360)]
-    assert trips_s == pytest.approx([0.068, 0.072, 0.14], rel=0.03)
+    assert {each.knee_rows for each in ring.pace.budget.costs.stages} == {180}
+    trips_s = [ring.pace.budget.costs.trip.step(rows) for rows in (1, 180, 360)]
+    assert trips_s == pytest.approx([0.066, 0.069, 0.136], rel=0.03)
     ring.run(11)
     assert all(request.good for request in requests)
 

@@ -1,20 +1,16 @@
 """The schedule, with real cores on a model ring. All times are simulated, so they are exact."""
 
 import math
-from dataclasses import replace
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from ringserve.head.capacity import Capacity
-from ringserve.head.schedule.capacity import use
-from ringserve.head.schedule.costs import RingCosts
-from ringserve.head.schedule.planner import Planner, Workload
-from ringserve.head.schedule.rounds import MAX_STEP_ROWS, Conditions
+from ringserve.head.pace import Pace
+from ringserve.head.schedule.budget import MAX_STEP_ROWS, Load
+from ringserve.head.schedule.costs import RingCosts, Size
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import Lane, StageCost
-from ringserve.rows import MAX_BATCH_ROWS
 from tests.schedule.model_ring import ModelRing, Shape, offer
 
 
@@ -63,7 +59,7 @@ def test_the_ring_is_quick_again_when_the_load_has_passed():
     assert stream.count - count >= 18
 
 
-def test_two_generations_share_one_timetable():
+def test_two_generations_share_one_schedule():
     ring = ModelRing(Shape())
     offer(ring, 28, 8, 400, 60)
     ring.run(6)
@@ -130,13 +126,11 @@ def test_a_slow_stage_is_kept_busy_under_overload_and_the_targets_return_after_i
     assert all(request.good for request in later)
 
 
-def test_the_timetable_recovers_from_a_stage_that_stalls():
+def test_the_schedule_recovers_from_a_stage_that_stalls():
     ring = ModelRing(Shape())
     requests = offer(ring, 28, 20, 400, 30)
     ring.run(5)
-    ring.slowdown[7] = 50
-    ring.run(0.05)
-    ring.slowdown[7] = 1
+    ring.stalls[7] = 0.6
     ring.run(25)
     assert max(request.longest_gap for request in requests) > 0.5
     assert all(request.count == 30 for request in requests)
@@ -173,17 +167,11 @@ def test_a_cost_that_is_far_too_high_never_stops_the_streams(waiting):
         measured = core.links.measured
         core.links.measured = lambda peer, sent, _, real=measured: real(peer, sent, 1e-5)
     ring.run(30)
-    assert ring.plan.target_s > 60
+    assert ring.pace.budget.target_s > 60
     assert all(ring.now - each.last < 2 and each.longest_gap < 2 for each in streams)
 
 
-def test_a_round_that_was_planned_for_few_streams_does_not_serve_a_crowd(monkeypatch):
-    def one_row_for_a_few(conditions, *args):
-        planned = quickest(conditions, *args)
-        return replace(planned, microbatch_rows=1) if sum(conditions.streams) < 9 else planned
-
-    quickest = Conditions.quickest
-    monkeypatch.setattr(Conditions, "quickest", one_row_for_a_few)
+def test_a_crowd_that_joins_one_stream_gets_microbatches_of_its_own_size():
     ring = ModelRing(Shape(layers=(3,) * 4, batch_ms=16))
     ring.ask(30, 200)
     ring.run(2)
@@ -199,30 +187,28 @@ link_times = st.just(0) | st.floats(1e-9, 1)
 
 @given(
     st.lists(st.tuples(seconds, seconds, link_times), min_size=1, max_size=600),
-    st.lists(st.integers(0, 10_000), max_size=3),
+    st.integers(0, 10_000),
     times,
     times,
-    st.floats(-10, 10),
+    seconds,
+    st.floats(0.01, 1),
 )
 def test_any_costs_and_targets_give_a_plan_that_makes_progress(
-    lines, streams, first_s, gap_ms, hops_s
+    lines, streams, first_s, gap_ms, trip_s, share
 ):
     stages = [StageCost(n, a, b / 100, 0, 0, link) for n, (a, b, link) in enumerate(lines)]
     limits = Limits(first_token_s=first_s, token_gap_ms=gap_ms)
-    planner = Planner()
-    planner.observe(hops_s, hops_s)
-    planner.observe(hops_s, hops_s)
-    workload = Workload(streams, 1000, 0, [hops_s])
-    plan = planner.plan(RingCosts(stages, [1] * len(lines)), limits, workload, 0)
-    assert 1 <= plan.layout.microbatch_rows <= MAX_STEP_ROWS
-    assert 1 <= plan.batch_rows <= MAX_BATCH_ROWS
-    assert plan.conditions.costs.slowest_stage.rows_within(plan.step_s(1000)) >= plan.batch_rows
-    capacity = Capacity()
-    capacity.follow(plan, 1000)
-    assert capacity.prefill_rows_per_s > 0
-    assert 0 <= plan.stream_factor(100) <= 2
-    assert all(0 < each < math.inf for each in capacity.transit_s.values())
-    assert use(plan.conditions, 100, 100).share > 0
+    pace, costs = Pace(), RingCosts(stages, [1] * len(lines))
+    pace.follow(costs, limits, 0, 1)
+    pace.time_microbatch(Size(10), trip_s)
+    pace.time_prefill(1, trip_s)
+    pace.follow(costs, limits, 0, 1)
+    pace.size_microbatches(streams, share, Load(), 0.95, has_prefill=True)
+    pace.size_prefill(1000, 0, 0)
+    assert pace.microbatches.number * MAX_STEP_ROWS >= streams >= pace.microbatches.number
+    assert 1 <= pace.step_rows <= pace.full_step_rows <= MAX_STEP_ROWS
+    assert pace.prefill_rows_per_s > 0 < pace.transit_s < math.inf
+    assert pace.budget.use(100, 100).share > 0
 
 
 def test_a_ring_learns_that_its_links_are_the_limit():
@@ -252,7 +238,7 @@ def crowd(ring, answer):
     """More streams than a round has room for, as after the loss of another ring."""
     streams = [ring.ask(50, answer, generated=5) for _ in range(2500)]
     ring.run(15)
-    assert ring.plan.crowded
+    assert ring.is_crowded
     return streams
 
 
@@ -264,7 +250,7 @@ def test_a_prompt_that_has_started_goes_on_while_streams_fill_every_round():
     requests = offer(ring, 5, 30, 400, 100)
     long_ones = offer(ring, 0.4, 30, 8000, 10)
     crowd(ring, 300)
-    assert ring.plan.layout.microbatch_rows > 160, "smaller ones would only lengthen the wait"
+    assert ring.pace.microbatches.rows > 160, "smaller ones would only lengthen the wait"
     replay = ring.ask(1000, 10, generated=5)
     ring.run(65)
     assert replay.first - replay.arrived < 5
@@ -279,7 +265,7 @@ def test_a_new_generation_is_tried_while_the_old_one_fills_every_round():
     ring.run(10)
     trial = ring.ask(40, 4, generation=2, purpose="trial")
     ring.run(5)
-    assert ring.plan.crowded
+    assert ring.is_crowded
     assert trial.count == 4
 
 
@@ -300,7 +286,7 @@ def test_a_ring_recovers_from_a_slow_spell_on_its_links(wire_us):
     ring = ModelRing(Shape(wire_us=wire_us))
     offer(ring, 0.2, 60, 400, 20)
     ring.run(60)
-    assert ring.plan.conditions.costs.slowest_link_row_s > 0.002
+    assert ring.pace.budget.costs.slowest_link_row_s > 0.002
     ring.shape.wire_us = 4
     later = offer(ring, 0.2, 60, 400, 20)
     ring.run(70)
@@ -381,12 +367,12 @@ def test_a_ring_takes_up_its_target_again_after_a_spell_of_stalls():
     ring = ModelRing(Shape(**SLOW_LINKS, wire_stall_ms=400))
     offer(ring, 30, 10, 128, 30)
     ring.run(10)
-    assert ring.plan.conditions.overhead_s > 0.01
+    assert ring.pace.budget.overhead_s > 0.01
     ring.shape.wire_stall_ms = 0
     offer(ring, 10, 20, 20, 60)
     ring.run(20)
     later = offer(ring, 12, 10, 400, 60)
-    assert ring.plan.layout.microbatch_rows < 128
+    assert ring.pace.microbatches.rows < 128
     ring.run(25)
     assert all(request.good for request in later)
 

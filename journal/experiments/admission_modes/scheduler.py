@@ -12,12 +12,12 @@ In this order:
 import math
 from collections.abc import Sequence
 
+from ringserve.head.timetable import Timetable
 from ringserve.schedule.costs import RingCosts
 
 from ringserve.head.core import Head
 from ringserve.head.epoch import Epoch, NewBatch, Step
 from ringserve.head.tables import Span
-from ringserve.head.timetable import Timetable
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 

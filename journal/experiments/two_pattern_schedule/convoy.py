@@ -15,9 +15,8 @@ import math
 from collections import deque
 from collections.abc import Sequence
 
-from ringserve.head.pace import Pace, bulk_rows
-
 from ringserve.head.epoch import Epoch, Step
+from ringserve.head.pace import Pace, bulk_rows
 from ringserve.head.tables import rows_of
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
 from ringserve.rows import MAX_BATCH_ROWS

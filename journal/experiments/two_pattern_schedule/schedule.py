@@ -11,9 +11,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from ringserve.head.convoy import Convoy
-from ringserve.head.pace import Pace
 
 from ringserve.head.epoch import Epoch, Step
+from ringserve.head.pace import Pace
 from ringserve.head.tables import rows_of
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
 from ringserve.rows import MAX_BATCH_ROWS

@@ -7,6 +7,7 @@
 - A preempted session gives up its blocks, waits, and is fetched or computed again.
 """
 
+import math
 import sys
 from array import array
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
@@ -14,15 +15,18 @@ from enum import IntEnum, auto
 from functools import cache
 
 from ringserve.head.cache import KvCache
-from ringserve.head.capacity import Capacity
 from ringserve.head.effort import Effort
+from ringserve.head.lending import MARK_ROWS, Readers
+from ringserve.head.pace import Pace
 from ringserve.head.pool import Pool
 from ringserve.head.queues import Queues
 from ringserve.head.room import Room
 from ringserve.head.session import Priority, Session, Tenant
+from ringserve.head.shares import USABLE
 from ringserve.head.states import STREAMING, State
 from ringserve.head.tenants import Tenants
 from ringserve.head.tier.mover import Mover
+from ringserve.protocol.plan.schema import Limits
 from ringserve.rows import BLOCK_ROWS, MAX_SESSIONS
 
 TURN = 1.5
@@ -35,7 +39,7 @@ SLACK_BLOCKS = 16
 class Right(IntEnum):
     """How strong a session's claim on the cache is."""
 
-    WARMING = auto()
+    FLEX = auto()
     USUAL = auto()
     TURN = auto()
     """The session has stood still for long without blocks."""
@@ -55,14 +59,15 @@ class Allocator:
         room: Room,
         queues: Queues,
         tenants: Tenants,
-        capacity: Capacity,
+        pace: Pace,
     ) -> None:
         self._cache = cache
         self._tier = tier
         self._room = room
         self._queues = queues
         self._tenants = tenants
-        self._capacity = capacity
+        self._pace = pace
+        self.readers = Readers()
         self.seats = Pool(0, MAX_SESSIONS)
         """A seat numbers a running session, for the last stage to keep its sampler under."""
         self.most_held = sys.maxsize
@@ -72,6 +77,7 @@ class Allocator:
         self.preemptions = 0
         self.turns: dict[Session, float] = {}
         """Oldest first, with how long each will still stream once it has been read."""
+        self._long_ago = -math.inf
         self._leaving: set[Session] = set()
         """Closed and preempted sessions that hold blocks until their rows are back."""
 
@@ -80,6 +86,7 @@ class Allocator:
         if state is State.CLOSED or session.state is not State.PREFILL:
             self.turns.pop(session, None)
         self._queues.move(session, state)
+        self.readers.remove(session)
         if session in session.tenant.started:
             del session.tenant.started[session]
             self._leaving.add(session)
@@ -89,7 +96,7 @@ class Allocator:
         if session.sent > session.reached:  # It has got further than before, so it needs no turn.
             session.reached = session.sent
             session.silent_since = max(session.silent_since, session.read_at)
-        self.preemptions += session.priority is not Priority.WARMING
+        self.preemptions += session.priority is not Priority.FLEX
         self.stop(session, State.PREEMPTED)
 
     def rest(self, session: Session) -> None:
@@ -118,7 +125,7 @@ class Allocator:
             self.estimate(session)
             self._room.forecast.add(session)
             if session.ending.count:
-                session.priority, session.deadline = Priority.PREEMPTED, session.opened_at
+                session.priority = Priority.PREEMPTED
             self._queues.move(session, State.RESTING if session.rests else State.WAITING)
 
     def make_room(self) -> None:
@@ -140,18 +147,42 @@ class Allocator:
                 break
             effort.count(session)
 
-    def give_turns(self, silent: Iterable[Session], streamed_s: float) -> None:
-        """End the turns that are used up, and give one to each `silent` session."""
+    def give_turns(self, limits: Limits, passed_s: float, served_s: float) -> None:
+        """End the turns that are used up, and give one to each session that has stood still."""
+        _, rows, period_s = self._pace.microbatches
+        streamed_s = passed_s * min(1, self._pace.budget.trip_s(rows) / period_s)
         self.turns = {
             session: left_s - streamed_s * (session.state in STREAMING)
             for session, left_s in self.turns.items()
             if left_s >= 0
         }
-        for session in silent:
-            self.give_turn(session, session.unsent_rows)
+        self._long_ago = served_s - limits.longest_wait_s
+        waiting = self._queues.waiting
+        # A tenant gains nothing if one of its prompts preempts another that is being read.
+        reading = {each.tenant for each in waiting if each.started}
+        for session in sorted(waiting, key=lambda each: each.silent_since):
+            if session.ending.count or session.priority <= Priority.PREEMPTED:
+                is_due = session.silent_since < self._long_ago
+            else:
+                is_paused = session.attempt and session.tenant not in reading
+                is_due = (
+                    bool(is_paused) and session.silent_since < served_s - USABLE * limits.silence_s
+                )
+            if is_due:
+                self.give_turn(session, session.unsent_rows)
 
     def give_turn(self, session: Session, rows: int) -> None:
         self.turns.setdefault(session, self._turn_s(rows))
+
+    def was_read(self, session: Session) -> None:
+        """Some of a waiting session's rows have left."""
+        if session.unsent_rows:
+            self._queues.recount(session)
+            return
+        # No waiting session's turn may throw a long reading away.
+        if session.silent_since < self._long_ago and len(self._queues.waiting_for(session)) > 1:
+            self.give_turn(session, len(session.tokens))
+        self._queues.move(session, State.PREFILLED)
 
     def swap(self, choices: Iterable[Session], still_s: float) -> bool:
         """Have a request's choices that are ahead give their blocks to those that it waits for."""
@@ -176,7 +207,7 @@ class Allocator:
         return has_swapped
 
     def _turn_s(self, rows: int) -> float:
-        return TURN * rows / self._capacity.most_rows_per_s
+        return TURN * rows / self._pace.most_rows_per_s
 
     def _holders(self, below: Right) -> list[tuple[Right, Session]]:
         """The sessions that hold blocks by a weaker right than this."""
@@ -192,8 +223,8 @@ class Allocator:
         return tenant is not self._tenants.warming and self._room.holds_its_share_at_most(tenant)
 
     def _right(self, session: Session, *, within_share: bool) -> Right:
-        if session.priority is Priority.WARMING:
-            return Right.WARMING
+        if session.priority is Priority.FLEX:
+            return Right.FLEX
         if session is next(iter(self.turns), None):
             return Right.FIRST_TURN
         if within_share:
@@ -246,10 +277,19 @@ class Allocator:
         session.borrowed_rows = self._cache.in_use(prefix) * BLOCK_ROWS
         return prefix
 
+    def borrows(self, session: Session) -> bool:
+        """Whether a session that would start now has found another that reads its rows."""
+        if session.group or len(session.tokens) <= MARK_ROWS:
+            return False
+        self.estimate(session)
+        has_lender = self.readers.find_lender(session)
+        self._queues.recount(session)
+        return has_lender
+
     def start(self, session: Session) -> bool:
         """Give a session its blocks and a seat, if there is room."""
         prefix = self.estimate(session)
-        self._queues.waiting_for(session).recount(session)
+        self._queues.recount(session)
         is_shut = self._queues.needs_block or not self.seats.free
         session.lacks_room = bool(is_shut) or not self._take_room(session, prefix)
         if session.lacks_room:
@@ -257,8 +297,6 @@ class Allocator:
         self._room.forecast.remove(session)
         self._cache.allocate(session, prefix)
         self._tier.fetch(session)
-        if session.refusable:
-            session.tenant.shut_out_s = 0
         if not session.attempt:
             session.cached = session.sent
         elif not session.made:  # While it was preempted, another prompt may have got further.
@@ -267,6 +305,7 @@ class Allocator:
             self.turns[session] = self._turn_s(session.unsent_rows)
         session.begin_attempt(self.seats.take())
         session.tenant.started[session] = None
+        self.readers.add(session)
         self._room.forecast.add(session)
         self._queues.move(session, State.PREFILL)
         return True
@@ -274,7 +313,7 @@ class Allocator:
     def _take_room(self, session: Session, prefix: Sequence[int]) -> bool:
         """Preempt whoever must give way to this session. Return whether it has room already."""
         kv, room = self._cache, self._room
-        is_client = session.priority is not Priority.WARMING
+        is_client = session.priority is not Priority.FLEX
         right = self._right(session, within_share=is_client and room.is_within_share(session))
         if right <= Right.USUAL:
             # What a preempted session frees is meant for another.

@@ -21,7 +21,6 @@ from ringserve.head.epoch import Epoch
 from ringserve.head.mirroring import Room
 from ringserve.head.reports import with_load
 from ringserve.head.schedule.costs import RingCosts
-from ringserve.head.schedule.planner import Planner, Workload
 from ringserve.head.service import Service, Totals
 from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
@@ -69,8 +68,6 @@ class Head:
         self._row_bytes = row_bytes
         self.id = ring_id
         self._limits = limits
-        self.retiring = False
-        """The loader has set the ring to drain."""
         self.closing = closing.Closing()
         self.out: list[tuple[int, HeadToGateway]] = []
         """Messages for gateways, by the number of the gateway's link."""
@@ -117,7 +114,7 @@ class Head:
 
     @property
     def idle(self) -> bool:
-        return bool(self.epoch and self.epoch.costs and not self.epoch.work.sessions)
+        return bool(self.epoch and self.epoch.serves and not self.epoch.work.sessions)
 
     @property
     def drained(self) -> bool:
@@ -187,7 +184,7 @@ class Head:
         assert self._service and heartbeat.taken is not None
         cache = epoch.work.cache
         fits = blocks_for(PROBE_ROWS) + cache.whole_size <= heartbeat.blocks
-        if self._service.costs and fits and cache.is_among(stamps):
+        if self._service.is_timed and fits and cache.is_among(stamps):
             self.notes.append("the cache is whole, so the sessions go on")
             return
         self._end_service()
@@ -203,29 +200,20 @@ class Head:
         assert service
         if heartbeat.taken is not None:
             service.work.handover.avoid(heartbeat.taken)
-            service.work.shares.predecessor_claims = heartbeat.drainers
+            service.work.predecessor_claims = heartbeat.drainers
         if self._handed_over and heartbeat.may_keep is not None:
             service.work.handover.give_way(heartbeat.may_keep)
             service.make_room()
         service.work.tier.index.quota = heartbeat.tier.quota
         quota = service.work.quota
         if heartbeat.size and not self._handed_over:
-            self.wants_heartbeat |= quota.answered(heartbeat.size, serving=bool(epoch.costs))
+            self.wants_heartbeat |= quota.answered(heartbeat.size, serving=epoch.serves)
             service.make_room()
-        if not (epoch.costs or quota.is_followed):
+        if not (epoch.serves or quota.is_followed):
             return
-        self._take_costs(service, heartbeat)
-        epoch.costs = service.costs
-        epoch.limits = self.limits
-        epoch.retiring = self.retiring
+        service.work.follow(RingCosts(heartbeat.stage_costs(), self._layers), self.limits)
+        service.is_timed = epoch.serves = True
         self._grace_s = GRACE_S
-
-    def _take_costs(self, service: Service, heartbeat: Heartbeat) -> None:
-        costs = RingCosts(heartbeat.stage_costs(), self._layers)
-        if service.costs is None:  # Sessions may come before the timetable has planned a round.
-            plan = Planner().plan(costs, self.limits, Workload(), 0)
-            service.work.capacity.follow(plan, 0)
-        service.costs = costs
 
     def _open_epoch(self, heartbeat: Heartbeat) -> None:
         count = (max(heartbeat.highest_epoch, self._last_epoch) >> 32) + 1
@@ -261,7 +249,7 @@ class Head:
             epoch.work.tier.end_epoch()
             epoch.work.rewind_all(epoch.sessions)
             epoch.work.allocator.make_room()
-            if not epoch.costs:
+            if not epoch.serves:
                 self._grace_s -= GRACE_S / 3  # Or a link that keeps breaking would look sound.
         self.epoch = None
         self._await_heartbeat()
@@ -289,22 +277,21 @@ class Head:
     def copy_orders(self, standbys: list[str], now: float) -> tuple[Copy, ...]:
         """What the next heartbeat should have the hosts copy to the standbys."""
         epoch = self.epoch
-        if not (self._service and epoch and epoch.costs) or self._handed_over:
+        if not (self._service and epoch and epoch.serves) or self._handed_over:
             return ()
-        row_s = epoch.costs.slowest_link_row_s
-        plan = epoch.work.capacity.plan
+        row_s = epoch.work.pace.budget.costs.slowest_link_row_s
         room = Room(
             self.limits.mirrored_rows // BLOCK_ROWS,
             self._row_bytes / row_s if row_s else 0,
             row_s * (self._totals.tokens.per_s(now) + self._totals.prompt_rows.per_s(now)),
-            plan.prefill_rows_per_s / max(1, plan.fullest.prefill_rows_per_s) if plan else 0,
-            epoch.work.capacity.recompute_s,
+            epoch.work.prefill_use(now),
+            epoch.work.pace.recompute_s,
         )
         return self._service.mirrors.orders(standbys, epoch.work.sessions.values(), room, now)
 
     def take_transfers(self) -> Sequence[Transfer]:
         epoch = self.epoch
-        if epoch and epoch.work.tier.is_due and epoch.costs:
+        if epoch and epoch.work.tier.is_due and epoch.serves:
             return epoch.work.tier.take_transfers(self.id, epoch.number)
         return ()
 
@@ -318,8 +305,8 @@ class Head:
     def hand_over(self) -> None:
         """Finish the sessions that have started, and leave all else to the next head."""
         self._handed_over = True
-        if self._service and self.epoch and self.epoch.costs:
-            self._service.work.shares.draining = True
+        if self._service and self.epoch and self.epoch.serves:
+            self._service.work.tenants.is_draining = True
             self._service.work.tier.is_handed_over = True
             self._service.make_room()
             self.keeps()
@@ -339,7 +326,7 @@ class Head:
 
     def claims(self) -> tuple[Claim, ...]:
         """After `hand_over`: the tenants that hold most, for the next head to count."""
-        claims = self.work.shares.claims() if self.work and self._handed_over else []
+        claims = self.work.tenants.claims() if self.work and self._handed_over else []
         return tuple(heapq.nlargest(MAX_CLAIMS, claims, key=attrgetter("blocks")))
 
     def leaves(self) -> int | None:
@@ -352,6 +339,8 @@ class Head:
         """`served_s` is how much of the time since the last tick the ring had a lease for."""
         self.closing.tick(served_s if self.serving else 0, owes=self._owes)
         epoch = self.epoch
+        if self.work:
+            self.work.leave_if_absent(now)
         if epoch is None or self._service is None:
             self._grace_s -= max(served_s, 0)
             return
@@ -359,9 +348,9 @@ class Head:
         epoch.moved = False
         if epoch.in_flight and self._quiet_s > max(self.limits.hung_s, LOST_BATCHES_S):
             self._close_epoch()  # No stage has the batches, and they have not come back.
-        elif epoch.costs:
+        elif epoch.serves:
             self._service.tick(served_s, now, in_flight=bool(epoch.in_flight))
-            idle_s = SLOW_PROBE_S if epoch.costs.slow_stages else IDLE_PROBE_S
+            idle_s = SLOW_PROBE_S if epoch.work.pace.budget.costs.slow_stages else IDLE_PROBE_S
             if self._quiet_s > idle_s and not epoch.in_flight and not epoch.probes:
                 epoch.probes.append((Lane.DECODE, 1))
 
@@ -426,11 +415,11 @@ class Head:
                 in_order = False
                 break
             self._returned_tables.append(flight.table)
-            results.append((lane, flight, tokens))
+            results.append((flight, tokens))
         self._service.returned(results, now)
         if not in_order:
             self._close_epoch()
-        elif not epoch.costs and not epoch.probes:
+        elif not epoch.serves and not epoch.probes:
             self._await_heartbeat()
 
     # Reports
@@ -476,4 +465,4 @@ class Head:
         if epoch:
             assert epoch.number == self._last_epoch
             assert epoch.in_flight <= MAX_BATCHES_IN_FLIGHT
-            assert epoch.costs or not epoch.sessions, "rows have left ahead of the probes"
+            assert epoch.serves or not epoch.sessions, "rows have left ahead of the probes"

@@ -7,17 +7,18 @@
   dropped the earlier epochs' batches, which could otherwise overwrite newer rows.
 """
 
+import math
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
-from ringserve.head.schedule.costs import RingCosts
+from ringserve.head.schedule.costs import Size
 from ringserve.head.session import Session
 from ringserve.head.tables import Span, attachment_of, cut, probe_table, size_of, table_of
 from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.plan.schema import Limits
-from ringserve.protocol.ring import Batch, Hint, Lane
+from ringserve.protocol.ring import Batch, Lane
 from ringserve.protocol.sessions import HeadToGateway, Reading
 from ringserve.rows import ENTRY, MAX_BATCH_ROWS, PROBE_ROWS
 
@@ -29,6 +30,8 @@ TIMING_PROBES = (
 )
 """For new stages. They try both lanes, and let each stage time two sizes twice."""
 QUICK_PROBES = TIMING_PROBES[:1]
+TIMED_SCORES = 3
+_NOTHING = Size(0)
 
 NewBatch = tuple[Batch, bytes]
 """A header, and its table followed by its attachment."""
@@ -38,12 +41,14 @@ NewBatch = tuple[Batch, bytes]
 class Step:
     """Rows that the scheduler has taken for one pass through the first stage."""
 
-    epoch: "Epoch"
     lane: Lane
     spans: list[Span]
-    hint: Hint
-    batch_rows: int = MAX_BATCH_ROWS
-    returned_at: float | None = None
+    is_microbatch: bool = False
+    size: Size = _NOTHING
+    largest: Size = _NOTHING
+    """Of the steps that were in its lane when it left. It goes no faster than that."""
+    expected_s: float = 0
+    """What the costs explain of a prefill step's trip."""
 
 
 @dataclass(slots=True)
@@ -76,15 +81,12 @@ class Epoch:
         self._out = out
         self.probes = deque(QUICK_PROBES if timed else TIMING_PROBES)
         self.is_surveyed = False
-        self.costs: RingCosts | None = None
-        """Set once the epoch may carry sessions."""
-        self.limits = Limits()
-        self.retiring = False
-        """The head sets these three with each heartbeat."""
+        self.serves = False
+        """Whether the epoch may carry sessions."""
         self.flights: dict[Lane, deque[Flight]] = {lane: deque() for lane in Lane}
-        self.decode_steps = 0
-        self.prefill_rows = self.prefill_positions = self.prefill_scored = 0.0
-        """These four count what is in flight in each lane."""
+        self._steps: dict[Lane, deque[Step]] = {lane: deque() for lane in Lane}
+        self.microbatches = self._scored_steps = 0
+        self._prefill = _NOTHING
         self.moved = False
         """A batch has left or returned since the head last looked."""
         self._sent = dict.fromkeys(Lane, 0)
@@ -92,6 +94,20 @@ class Epoch:
     @property
     def in_flight(self) -> int:
         return len(self.flights[Lane.DECODE]) + len(self.flights[Lane.PREFILL])
+
+    @property
+    def decode_steps(self) -> int:
+        return len(self._steps[Lane.DECODE])
+
+    @property
+    def prefill_rows(self) -> float:
+        """The plain rows in the prefill lane."""
+        return self.work.pace.cost.plain_rows(self._prefill)
+
+    @property
+    def awaits_cost(self) -> bool:
+        """Scored rows may be many times dearer than others, so the first few steps go alone."""
+        return self._prefill.scored > 0 and self._scored_steps < TIMED_SCORES
 
     @property
     def sessions(self) -> list[Session]:
@@ -107,21 +123,27 @@ class Epoch:
 
     def send_probe(self, now: float) -> list[NewBatch]:
         lane, rows = self.probes.popleft()
-        return [self._send(lane, [], probe_table(rows), Hint(), 0, now)]
+        return [self._send(lane, [], probe_table(rows), 0, now)]
 
-    def send(self, step: Step, now: float) -> list[NewBatch]:
-        pieces = cut(step.spans, step.batch_rows)
+    def send(self, step: Step, epochs: Sequence["Epoch"], now: float) -> list[NewBatch]:
+        """`epochs` are all that use the devices."""
+        pace, pieces = self.work.pace, cut(step.spans, MAX_BATCH_ROWS)
         batches = [
-            self._send(step.lane, spans, table_of(spans), step.hint, len(pieces) - sent, now)
+            self._send(step.lane, spans, table_of(spans), len(pieces) - sent, now)
             for sent, spans in enumerate(pieces, 1)
         ]
         self.work.batcher.attachment_room = MAX_ATTACHMENT_BYTES
         self.flights[step.lane][-1].ends = step
-        if step.lane == Lane.DECODE:
-            self.decode_steps += 1
-        else:
-            self._count_prefill(step.spans, 1)
-        self._tell_of_prompts(step.spans)
+        step.size = size_of(step.spans)
+        self._steps[step.lane].append(step)
+        self._count(step, 1)
+        away = (each.size for epoch in epochs for each in epoch._steps[step.lane])
+        step.largest = max(away, key=pace.cost.of)
+        if step.lane is Lane.PREFILL:
+            rows = pace.cost.plain_rows(step.largest)
+            step.expected_s = pace.budget.transit_s(rows, pace.load) / pace.budget.slowness
+        if not step.is_microbatch:
+            self._tell_of_prompts(step.spans)
         return batches
 
     def _tell_of_prompts(self, spans: list[Span]) -> None:
@@ -133,14 +155,14 @@ class Epoch:
                 message.spans.append((session.whole.id, choice.first if choice else 0, start, end))
         self._out += messages.items()
 
-    def _count_prefill(self, spans: list[Span], sign: int) -> None:
-        size = size_of(spans)
-        self.prefill_rows += sign * size.rows
-        self.prefill_positions += sign * size.positions
-        self.prefill_scored += sign * size.scored
+    def _count(self, step: Step, sign: int) -> None:
+        self.microbatches += sign * step.is_microbatch
+        if step.lane is Lane.PREFILL:
+            pairs = zip(self._prefill, step.size, strict=True)
+            self._prefill = Size(*(total + sign * own for total, own in pairs))
 
     def _send(
-        self, lane: Lane, spans: list[Span], table: bytes, hint: Hint, follows: int, now: float
+        self, lane: Lane, spans: list[Span], table: bytes, follows: int, now: float
     ) -> NewBatch:
         number = self._sent[lane]
         self._sent[lane] += 1
@@ -160,7 +182,7 @@ class Epoch:
             rows,
             probe=not spans,
             follows=follows,
-            hint=hint,
+            step_rows=math.ceil(self.work.pace.step_rows),
             attachment_bytes=len(attached),
             context=int(size.context),
             positions=int(size.positions),
@@ -176,10 +198,15 @@ class Epoch:
             return None
         flight = flights.popleft()
         self.moved = True
-        if lane == Lane.PREFILL:
-            self._count_prefill(flight.spans, -1)
-        elif flight.ends:
-            self.decode_steps -= 1
-        if flight.ends:
-            flight.ends.returned_at = now
+        pace, trip_s = self.work.pace, now - flight.sent_at
+        if lane == Lane.DECODE:
+            pace.time_gap(trip_s, is_probe=not flight.spans)
+        if step := flight.ends:
+            # Trips among replays say nothing about later ones.
+            if step.is_microbatch and self.microbatches == self.decode_steps:
+                pace.time_microbatch(step.largest, trip_s)
+            elif step.expected_s:
+                pace.time_prefill(step.expected_s, trip_s)
+            self._scored_steps += step.size.scored > 0
+            self._count(self._steps[lane].popleft(), -1)
         return flight

@@ -17,7 +17,7 @@ from ringserve.backends.answer import Finish, Options
 from ringserve.backends.choices import SCORED, Choices, Entry, Made, Merger, tokens_by_choice
 from ringserve.head.effort import Effort
 from ringserve.head.lending import name_lenders
-from ringserve.head.session import Choice, Priority, Session
+from ringserve.head.session import Choice, Priority, Session, Whole
 from ringserve.head.states import State
 from ringserve.head.work import Work
 from ringserve.protocol.sessions import Open, Tokens
@@ -43,14 +43,11 @@ MAX_COPIED_TOKENS = 1 << 28
 """The later choices' copies of their prompts, for all groups. They take 4 bytes each."""
 
 
-class Group:
-    """One request of `Choices` on this ring. Its id, gateway and state are like a session's."""
+class Group(Whole):
+    """One request of `Choices` on this ring."""
 
     def __init__(self, gateway: int, request: Open, choices: Choices, work: Work) -> None:
-        self.gateway = gateway
-        self.id = request.session
-        self.request = request
-        self.state = State.NEW
+        super().__init__(gateway, request)
         self.sessions: list[Session] = []
         """All that it has opened."""
         self._choices = choices
@@ -257,7 +254,6 @@ class Group:
         if follows:
             session.resumed = False  # Or all of them would go ahead of other tenants' prompts.
             session.priority = min(session.priority, Priority.PREEMPTED)
-            session.deadline = served_s
         return session
 
     def _add(self, session: Session) -> None:

@@ -16,8 +16,7 @@ from collections import deque
 from dataclasses import dataclass, field
 
 from ringserve.backends.answer import Finish
-from ringserve.head.group import Group
-from ringserve.head.session import Session
+from ringserve.head.session import Whole
 from ringserve.head.states import State
 from ringserve.protocol.sessions import (
     HOLD_S,
@@ -39,7 +38,7 @@ MAX_RESUMES = 8
 @dataclass(eq=False, slots=True)
 class Stream:
     request: bytes
-    session: Session | Group | None
+    session: Whole | None
     """None once the answer has finished."""
     transcript: bytearray
     cached: int
@@ -67,7 +66,7 @@ class Holding:
         """By session."""
         self._finished: deque[Stream] = deque()
         self._by_request: dict[bytes, dict[Stream, None]] = {}
-        self._abandoned: list[Session | Group] = []
+        self._abandoned: list[Whole] = []
         """Sessions with no gateway, which can no longer be resumed."""
         self._unconfirmed: dict[int, tuple[float, float]] = {}
         """For each gateway that may not have had an answer's end: `now` then, and its `until`."""
@@ -84,7 +83,7 @@ class Holding:
     def was_cut(self) -> bool:
         return self._since_cut_s < HOLD_S or any(map(_is_cut, self._running.values()))
 
-    def follow(self, session: Session | Group) -> None:
+    def follow(self, session: Whole) -> None:
         asked = session.request
         if asked.transcript is not None:
             stream = Stream(asked.request, session, bytearray(asked.transcript), asked.cached)
@@ -125,7 +124,7 @@ class Holding:
     def left(self, gateway: int) -> None:
         self._readers.pop(gateway, None)
 
-    def hold(self, session: Session | Group, served_s: float) -> bool:
+    def hold(self, session: Whole, served_s: float) -> bool:
         """Take a session that has lost its gateway, if its client can have an event's id."""
         stream = self._running.get(session.id)
         if stream is None or not stream.transcript:
@@ -149,7 +148,7 @@ class Holding:
             stream.until = math.inf
         return stream
 
-    def expire(self, served_s: float, passed_s: float, stall_s: float) -> list[Session | Group]:
+    def expire(self, served_s: float, passed_s: float, stall_s: float) -> list[Whole]:
         """Forget what has been held for long enough, and return the sessions to close."""
         self._allowance = min(self._allowance + passed_s * SENT_BYTES_PER_S, SENT_BYTES_PER_S)
         while self._finished and self._finished[0].until < served_s:

@@ -1,19 +1,77 @@
-"""Decides which of a list's prompts runs the blocks that several have in common.
+"""Decides which prompt runs the blocks that several have in common. The others wait for those.
 
-The others wait until those are back, so what they find cached does not depend on timing. Each
-wait takes a trip round the ring. So where prompts part, the lender goes on with most of them: then
-at most half wait again, and 128 prompts wait 7 times at most.
+Each wait takes a trip round the ring. So a prompt waits for another request's only if that saves
+many rows. The prompts of one list always wait, so what they find cached does not depend on timing.
+Where those part, the lender goes on with most of them, and so 128 prompts wait 7 times at most.
 """
 
 from collections import defaultdict
+from collections.abc import Iterator
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
-from ringserve.head.session import Session
+from ringserve.head.session import Priority, Session
 from ringserve.rows import BLOCK_ROWS
+
+MARK_ROWS = 512
+"""Prompts are compared at each multiple of so many rows, and a wait must save as many."""
+
+
+class Readers:
+    """The prompts that will read each stretch of uncached rows."""
+
+    def __init__(self) -> None:
+        self._by_mark: dict[int, Session] = {}
+        self._marks: dict[Session, list[int]] = {}
+
+    def find_lender(self, session: Session) -> bool:
+        """Return whether a session that has not started should wait for another's rows."""
+        if session.group:
+            return False
+        session.lender, session.lent_rows, lender = None, 0, None
+        for mark in _marks(session, session.sent):
+            if self._by_mark.get(mark, session) is session:
+                break
+            lender = self._by_mark[mark]
+        if lender is None or _waits_for(lender, session):
+            return False
+        rows = _parting(session, lender, 0, session.reusable_rows)
+        if rows >= max(session.sent, lender.returned) + MARK_ROWS:
+            session.lender, session.lent_rows = lender, rows
+        return session.runs_first is not session
+
+    def add(self, session: Session) -> None:
+        if not session.group and session.priority is not Priority.FLEX:
+            marks = _marks(session, max(session.sent, session.lent_rows))
+            own = (each for each in marks if self._by_mark.setdefault(each, session) is session)
+            self._marks[session] = [*{*self._marks.get(session, ()), *own}]
+
+    def remove(self, session: Session) -> None:
+        for mark in self._marks.pop(session, ()):
+            del self._by_mark[mark]
+
+
+def _marks(session: Session, start: int) -> Iterator[int]:
+    """A hash of the tokens up to each multiple of `MARK_ROWS` after `start`.
+
+    Two prompts that collide cost only a comparison, since rows are found by their digests.
+    """
+    mark, most = xxh3_64_intdigest(session.digest(-1)), session.reusable_rows
+    for end in range(MARK_ROWS, most + 1, MARK_ROWS) if most >= start + MARK_ROWS else ():
+        mark = xxh3_64_intdigest(session.tokens[end - MARK_ROWS : end], mark)
+        if end > start:
+            yield mark
+
+
+def _waits_for(session: Session | None, other: Session) -> bool:
+    while session and session is not other:
+        session = session.lender
+    return session is other
 
 
 def name_lenders(readers: list[Session]) -> None:
+    """For the prompts of one list."""
     branches: dict[tuple[Session | None, int, bytes], Session] = {}
     """Who runs each block at which some prompt parts from its lender."""
     for session in _in_order(readers):

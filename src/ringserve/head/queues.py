@@ -1,36 +1,66 @@
-"""Keeps each session in the queue that belongs to its state, and counts the streams."""
+"""Keeps each session of one head in the queue that belongs to its state, and counts the streams."""
 
+from collections.abc import Iterator
+from itertools import chain
+
+from ringserve.head.devices import Devices
+from ringserve.head.pace import Pace
 from ringserve.head.session import Priority, Session
 from ringserve.head.states import AWAITS_PREFILL, LIFE, STREAMING, State
+from ringserve.head.tenants import Tenants
 from ringserve.head.waiting import Waiting
+
+REPLAY_ROW_S = 0.002
+"""Each row that a replay lacks counts as this much less silence. So those of one loss go shortest
+first, which ends most silences soonest, and later ones cannot pass a long one for ever."""
 
 
 class Queues:
-    """The queues of one ring. Each dictionary is a set, in the order of arrival."""
+    """Each dictionary is a set, in the order of arrival."""
 
-    def __init__(self) -> None:
-        self.waiting = Waiting()
-        """The sessions that are `WAITING` or in `PREFILL`."""
-        self.warming = Waiting()
-        """Those of them that only fill the prefix cache are here instead."""
+    def __init__(self, tenants: Tenants, pace: Pace) -> None:
+        self._tenants = tenants
+        self._pace = pace
+        self.devices = Devices()
+        self.devices.heads[tenants] = pace
+        self.unserved_s = 0.0
+        """How far the head's clock of time served is behind the host's clock."""
         self._in_state: dict[State, dict[Session, None]] = {state: {} for state in State}
         self.ready = self._in_state[State.READY]
         self.catching_up = self._in_state[State.CATCHING_UP]
         self.needs_block = self._in_state[State.NEEDS_BLOCK]
-        self.throttled = self._in_state[State.THROTTLED]
         self.streams = 0
         """How many sessions are `STREAMING`."""
 
     @property
-    def context(self) -> int:
-        """The tokens of all streams together."""
-        return sum(len(each.tokens) for state in STREAMING for each in self._in_state[state])
+    def queued(self) -> Iterator[Session]:
+        """This head's part of the queue for prefill."""
+        return chain(self._in_state[State.PREFILL], self._in_state[State.WAITING])
+
+    @property
+    def waiting(self) -> list[Session]:
+        """The same, without flex work."""
+        return [each for each in self.queued if each.priority is not Priority.FLEX]
+
+    def has_queued(self, session: Session) -> bool:
+        return session.state in AWAITS_PREFILL and session in self._in_state[session.state]
 
     def waiting_for(self, session: Session) -> Waiting:
-        return self.warming if session.priority is Priority.WARMING else self.waiting
+        return self.devices.flex if session.priority is Priority.FLEX else self.devices.waiting
+
+    def join(self, devices: Devices) -> None:
+        for session in self.queued:
+            self.waiting_for(session).remove(session)
+        devices.heads[self._tenants] = self.devices.heads.pop(self._tenants)
+        self.devices = devices
+        for session in self.queued:
+            self.waiting_for(session).add(session, self._pace.rows_for(session))
+
+    def recount(self, session: Session) -> None:
+        self.waiting_for(session).recount(session, self._pace.rows_for(session))
 
     def move(self, session: Session, state: State) -> None:
-        before, tenant = session.state, session.tenant
+        before = session.state
         assert state in LIFE[before], f"a session went from {before.name} to {state.name}"
         session.state = state
         self._in_state[before].pop(session, None)
@@ -38,20 +68,21 @@ class Queues:
             self._in_state[state][session] = None
         if before in STREAMING and state in STREAMING:
             return
-        more = (state in STREAMING) - (before in STREAMING)
-        self.streams += more
-        tenant.streams += more
-        if before is State.THROTTLED:
-            del tenant.throttled[session]
-        elif state is State.THROTTLED:
-            tenant.throttled[session] = None
-        waiting = self.waiting_for(session)
+        self.streams += (state in STREAMING) - (before in STREAMING)
         if before in AWAITS_PREFILL and state in AWAITS_PREFILL:
-            waiting.recount(session)
+            self.recount(session)
         elif before in AWAITS_PREFILL:
-            waiting.remove(session)
+            self.waiting_for(session).remove(session)
         elif state in AWAITS_PREFILL:
-            waiting.add(session)
+            self._enqueue(session)
+
+    def _enqueue(self, session: Session) -> None:
+        if session.priority is Priority.REPLAY:
+            silent_at = session.silent_since + self.unserved_s
+            session.deadline = silent_at + REPLAY_ROW_S * session.unsent_rows
+        elif session.priority is Priority.PREEMPTED:
+            session.deadline = session.opened_at + self.unserved_s
+        self.waiting_for(session).add(session, self._pace.rows_for(session))
 
     def check_invariants(self) -> None:
         sessions = [session for each in self._in_state.values() for session in each]
@@ -63,5 +94,5 @@ class Queues:
             assert session.started == (state not in (State.WAITING, State.RESTING))
             assert state is State.PREEMPTED or (state in sent_all) == (not session.unsent_rows)
         assert self.streams == sum(session.state in STREAMING for session in sessions)
-        self.waiting.check_invariants()
-        self.warming.check_invariants()
+        self.devices.waiting.check_invariants()
+        self.devices.flex.check_invariants()

@@ -15,8 +15,8 @@ from itertools import accumulate
 import numpy as np
 
 from ringserve.head.cache import KvCache
+from ringserve.head.rates import Rate
 from ringserve.head.room import Room
-from ringserve.head.schedule.planner import Rate
 from ringserve.head.session import Session
 from ringserve.protocol.ring import CacheSize, Demand, Need
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for

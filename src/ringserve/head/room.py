@@ -65,11 +65,11 @@ class Room:
             expected = tenant.tokens + rows + growth * (tenant.sessions + 1)
         else:
             expected = tenant.blocks * BLOCK_ROWS + rows + growth * (len(tenant.started) + 1)
-        expected += self._others.of(tenant).blocks * BLOCK_ROWS
+        expected += self._others.blocks[tenant.name] * BLOCK_ROWS
         return bool(expected <= self._share_blocks(tenant) * BLOCK_ROWS)
 
     def weighted_blocks(self, tenant: Tenant, more: int = 0) -> float:
-        held = tenant.blocks + self._others.of(tenant).blocks
+        held = tenant.blocks + self._others.blocks[tenant.name]
         return (held + more) / tenant.share.weight
 
     def holds_its_share_at_most(self, tenant: Tenant) -> bool:
@@ -82,13 +82,13 @@ class Room:
         total, others = 0, self._others
         for tenant in self._tenants:
             blocks = blocks_for(tenant.tokens) + NEXT_BLOCKS * tenant.sessions
-            is_within = blocks + others.of(tenant).blocks <= self._share_blocks(tenant)
+            is_within = blocks + others.blocks[tenant.name] <= self._share_blocks(tenant)
             total += blocks * (is_within and not self._tenants.is_alone(tenant, others))
         return total
 
     def _share_blocks(self, tenant: Tenant) -> float:
         cache, tenants = self._cache, self._tenants
-        lent = max(0, self._others.blocks - tenants.in_cache.blocks)
+        lent = max(0, self._others.all_blocks - tenants.in_cache.all_blocks)
         whole = min(cache.whole_size, cache.most_quota + lent)
         return tenants.share_of(tenant, self._others) * whole
 

@@ -11,20 +11,19 @@ from ringserve.backends.answer import Finish
 from ringserve.backends.choices import SCORED, Choices
 from ringserve.backends.interface import Token
 from ringserve.head.admission import Admission
+from ringserve.head.devices import Devices
 from ringserve.head.epoch import Flight
 from ringserve.head.group import Followers, Group, has_memory_for, is_over_memory
 from ringserve.head.holding import Holding
 from ringserve.head.mirroring import Mirrors
 from ringserve.head.own_rows import OwnRows
-from ringserve.head.schedule.costs import RingCosts
-from ringserve.head.schedule.planner import Rate
-from ringserve.head.session import Session
+from ringserve.head.rates import Rate
+from ringserve.head.session import Session, Whole
 from ringserve.head.states import State
 from ringserve.head.tables import rows_of
 from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Limits
-from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import (
     Ended,
     HeadToGateway,
@@ -53,8 +52,6 @@ class Totals:
     preempted: int = 0
     """In caches that have since been lost."""
     rows_done: int = 0
-    trip_s: float = 0
-    """How long a decode step has lately taken to go round."""
     tokens: Rate = field(default_factory=Rate)
     prompt_rows: Rate = field(default_factory=Rate)
 
@@ -78,8 +75,8 @@ class Service:
         self.holding = Holding()
         self._own_rows = OwnRows(work.cache)
         self.mirrors = Mirrors(work.cache)
-        self.costs: RingCosts | None = None
-        """None until the stages have been timed."""
+        self.is_timed = False
+        """Whether a heartbeat has brought the stages' costs."""
         self.conversations: OrderedDict[int, int] = OrderedDict()
         """The rows of the most recent ones, by key."""
         self.new_conversations: dict[int, int] = {}
@@ -126,43 +123,41 @@ class Service:
             self._pass_on(group, now)  # It may have no row to run.
 
     def _admits(self, session: Session, now: float) -> bool:
-        retry_after_s = self._admission.judge(session, self.limits, self.totals.trip_s, now)
+        retry_after_s = self._admission.judge(session, self.limits, now)
         if retry_after_s and not session.is_under_way:
             self._refuse(session, retry_after_s)
             return False
         return True
 
     def _refuse(self, session: Session, retry_after_s: float) -> None:
-        if session.request.purpose == "client":
-            self.totals.refused += 1
-            self.work.refused_rows += session.unsent_rows
+        self.totals.refused += session.request.purpose == "client"
         self._tell(session.whole, "overloaded", retry_after_s)
 
     def _tell(
-        self, session: Session | Group, reason: Reason, retry_after_s: float = 0, why: str = ""
+        self, session: Whole, reason: Reason, retry_after_s: float = 0, why: str = ""
     ) -> None:
         ended = Ended(self._ring, session.id, reason, retry_after_s, why=why)
         self._out.append((session.gateway, ended))
 
-    def _find(self, session_id: int) -> Session | Group | None:
+    def _find(self, session_id: int) -> Whole | None:
         return self.work.sessions.get(session_id) or self._groups.get(session_id)
 
     @property
     def is_empty(self) -> bool:
         return not (self.work.sessions or self._groups)
 
-    def _requests(self) -> list[Session | Group]:
+    def _requests(self) -> list[Whole]:
         """A group may outlast its sessions, until all their tokens have left."""
         plain = (each for each in self.work.sessions.values() if not each.group)
         return [*plain, *self._groups.values()]
 
-    def _close(self, session: Session | Group) -> None:
+    def _close(self, session: Whole) -> None:
         if session.state is State.CLOSED:
             return
-        if isinstance(session, Group):
-            self._groups.pop(session.id).close()
-        else:
+        if isinstance(session, Session):
             self.work.close(session)
+        else:
+            self._groups.pop(session.id).close()
 
     def cancel(self, session_id: int) -> None:
         if session := self._find(session_id):
@@ -199,18 +194,20 @@ class Service:
         """Find blocks for the streams. A head that has handed over keeps no session without any."""
         work = self.work
         work.allocator.make_room()
-        for session in [each for each in work.queues.warming if each.attempt and not each.started]:
+        for session in [each for each in work.devices.flex if each.attempt and not each.started]:
+            if not work.queues.has_queued(session):
+                continue
             work.close(session)  # A client has taken its blocks.
             self._refuse(session, 1)
-        if work.shares.draining:
-            for whole in _wholes(each for each in work.waiting if not each.started):
+        if work.tenants.is_draining:
+            for whole in _wholes(each for each in work.queues.waiting if not each.started):
                 self._tell(whole, "lost")
                 self._close(whole)
 
     def end(self) -> None:
         """The cache is lost, so the gateways must replay every session."""
         self.totals.preempted += self.work.allocator.preemptions
-        self.work.shares.part()
+        self.work.join(Devices())
         for session in self._requests():
             self._tell(session, "lost")
 
@@ -227,15 +224,15 @@ class Service:
 
     def tick(self, served_s: float, now: float, *, in_flight: bool) -> None:
         self.served_s += served_s
-        self._admission.tick(self.limits, served_s, now)
         self.work.tick(self.limits, served_s, self.served_s, now)
+        self._admission.tick(self.limits, served_s, now)
         self._followers.open_some(self.served_s)
         self.make_room()
         self._holds_too_much = is_over_memory(self._groups.values())
         for group in list(self._groups.values()):
             group.tick(served_s)
             self._pass_on(group, now)
-        for session in self._admission.overdue(self.limits, now):
+        for session in list(self._admission.overdue(self.limits, self.served_s)):
             if session.state is not State.CLOSED:  # It is if another of its group was overdue.
                 self._close(session.whole)
                 self._refuse(session, max(1, self.limits.queue_s / 2))
@@ -260,7 +257,9 @@ class Service:
         prefill_s: defaultdict[int, dict[int, float]] = defaultdict(dict)
         # Only so much is ahead of these, so every row that returns brings them nearer.
         long_ago = self.served_s - self.limits.longest_wait_s
-        in_line = {each for each in work.waiting if each.has_begun and each.silent_since < long_ago}
+        in_line = {
+            each for each in work.queues.waiting if each.has_begun and each.silent_since < long_ago
+        }
         for session in work.sessions.values():
             if session.made == session.progress_mark:
                 whole = session.whole
@@ -276,12 +275,10 @@ class Service:
 
     # Results
 
-    def returned(self, results: list[tuple[Lane, Flight, list[Token]]], now: float) -> None:
+    def returned(self, results: list[tuple[Flight, list[Token]]], now: float) -> None:
         messages: defaultdict[int, Tokens] = defaultdict(lambda: Tokens(self._ring, [], {}))
         outgrown: list[Session] = []
-        for lane, flight, tokens in results:
-            if lane == Lane.DECODE:
-                self._time_trip(flight, now)
+        for flight, tokens in results:
             outgrown += self._settle(flight, tokens, messages, now)
         for gateway, message in messages.items():
             self.holding.record(gateway, message, self.served_s, now)
@@ -297,9 +294,9 @@ class Service:
     def _merge(self, now: float) -> None:
         groups: dict[Group, None] = {}
         for session, token, text, finish in self._for_groups:
-            if session.group and session.group.state is not State.CLOSED:
-                groups[session.group] = None
-                session.group.take(session, token, text, finish)
+            if isinstance(group := session.group, Group) and group.state is not State.CLOSED:
+                groups[group] = None
+                group.take(session, token, text, finish)
         self._for_groups.clear()
         for group in groups:
             self._followers.add(group)
@@ -313,14 +310,6 @@ class Service:
                 self._close(group)
         group.limit_leads(self.served_s, ring_is_full=self._holds_too_much)
 
-    def _time_trip(self, flight: Flight, now: float) -> None:
-        trip_s = now - flight.sent_at
-        # A pause says nothing about the next trip, and an idle ring has few to correct it with.
-        if trip_s < self.totals.trip_s / 2 or not self.totals.trip_s:
-            self.totals.trip_s = (self.totals.trip_s + trip_s) / 2 if flight.spans else trip_s
-        else:
-            self.totals.trip_s += (min(trip_s, 2 * self.totals.trip_s) - self.totals.trip_s) * 0.1
-
     def _settle(
         self,
         flight: Flight,
@@ -332,8 +321,7 @@ class Service:
         work = self.work
         sampled = iter(tokens)
         outgrown = []
-        gap_s = work.capacity.inter_token_s
-        earliest, latest = now + gap_s - MOST_LEAD_S, now + gap_s + MOST_LEAD_S
+        gaps_s = {tenant: work.gap_s(tenant) for tenant in {s.tenant for s, _, _ in flight.spans}}
         made = len(tokens)
         for session, start, end in flight.spans:
             if session.first_sent_at is None:
@@ -375,12 +363,13 @@ class Service:
                         message.unsure[session.id] = {0: session.unsure}
                     message.prefill_s[session.id] = now - session.first_sent_at
             if session.state is State.PREFILLED or index == session.request.generated:
-                self._begin_stream(session, index, finish, now)
-            session.token_due = min(max(session.token_due + gap_s, earliest), latest)
+                self._begin_stream(session, index, now)
+            due = min(max(session.token_due, now - MOST_LEAD_S), now + MOST_LEAD_S)
+            session.token_due = due + gaps_s[session.tenant]
             if finish:
-                self._finish(session, finish, now)
+                self._finish(session, finish)
             elif end < work.cache.whole_size * BLOCK_ROWS:
-                work.continue_with(session, token, now)
+                work.continue_with(session, token)
             else:
                 work.close(session)
                 outgrown.append(session)
@@ -391,14 +380,15 @@ class Service:
             self.totals.prompt_rows.add(rows - made, now)
         return outgrown
 
-    def _begin_stream(self, session: Session, index: int, finish: Finish, now: float) -> None:
+    def _begin_stream(self, session: Session, index: int, now: float) -> None:
         """Take the token that follows a prefill, which is not the first after a preemption."""
-        if index == session.request.generated:
-            session.first_token_at = now
-            session.first_token_late = now > session.token_due
+        self.work.allocator.readers.remove(session)
+        if not index and session.request.purpose == "client":
+            self.work.devices.first_tokens.add(1, now)
+            self.work.devices.late_first_tokens.add(now > session.token_due, now)
         session.token_due = now
 
-    def _finish(self, session: Session, finish: Finish, now: float) -> None:
+    def _finish(self, session: Session, finish: Finish) -> None:
         work = self.work
         if finish != Finish.FAILED:
             work.room.forecast.learn(session, cut_short=finish == Finish.LENGTH)
@@ -407,5 +397,5 @@ class Service:
         work.close(session)
 
 
-def _wholes(sessions: Iterable[Session]) -> list[Session | Group]:
+def _wholes(sessions: Iterable[Session]) -> list[Whole]:
     return list({session.whole: None for session in sessions})

@@ -10,7 +10,6 @@ from array import array
 from dataclasses import dataclass, field
 from enum import IntEnum
 from hashlib import blake2b
-from typing import TYPE_CHECKING
 
 import numpy as np
 import numpy.typing as npt
@@ -23,18 +22,22 @@ from ringserve.head import digests
 from ringserve.head.reuse import Turn
 from ringserve.head.states import AWAITS_PREFILL, State
 from ringserve.protocol.control import OWN_TENANT
+from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open, Share
 from ringserve.rows import BLOCK_ROWS, CHOICE_SHIFT, HAS_SAMPLER, PROBE, SAMPLE, TokenIds, tenant_id
-
-if TYPE_CHECKING:
-    from ringserve.head.group import Group
 
 _CONSTANT = struct.Struct("<16sQQdQQffI")
 """The leading fields of `rows.ENTRY`, which are the same for all of an attempt's rows."""
 _STAMP = struct.Struct("<16s8sII")
 """The fields of `rows.STAMP`."""
 NO_SEAT = -1
+_LENDING = {State.NEW, *AWAITS_PREFILL, State.PREFILLED, State.PREEMPTED}
+LATE_QUEUES = 3.5
+"""A late prompt is to start within so many times `queue_s`. A queue of `queue_s` that never clears,
+as with clients that each wait for their answers, then makes about one prompt in so many late."""
+LATE_READING = 2.5
+"""A long one that has started lets others pass for so many times its own reading."""
 
 
 class Priority(IntEnum):
@@ -48,8 +51,8 @@ class Priority(IntEnum):
     """It can have its first token in time."""
     LATE = 3
     """It cannot, so it lets others pass."""
-    WARMING = 4
-    """It only fills the prefix cache."""
+    FLEX = 4
+    """It gets only the time and the room that all others leave, to fill the prefix cache."""
 
 
 @dataclass(eq=False, slots=True)
@@ -66,36 +69,19 @@ class Tenant:
     blocks: int = 0
     """What those hold. A shared block counts for each."""
     streams: int = 0
-    """Its sessions that are `STREAMING`."""
-    throttled: dict["Session", None] = field(default_factory=dict)
-    """Its sessions that are `THROTTLED`, longest first."""
-    to_throttle: int = 0
-    """How many should be."""
+    decode_rows: float = 0
+    flying_rows: float = 0
+    """At the last tick: its streams, their plain rows, and those of its prefill in the ring."""
+    speed: float = 1
+    """The share of their usual pace that its streams get."""
+    served_at: float = -math.inf
+    """When some of its prefill last left."""
     stuck_s: float = 0
-    """For how long it has had sessions waiting, and none of their rows has left."""
-    shut_out_s: float = 0
-    """For how long streams have filled the ring, and none of its new prompts has started."""
-    is_behind: bool = False
-    """Its next replay is of an answer that has been silent for too long."""
-    flooded: bool = False
-    """Admission finds it overloaded, and keeps its queue shorter than what it asks for."""
-    queues: int = 1
-    """Its queue for prefill here, and those in other generations that are not empty."""
-    token_rows: float = 1
-    prompt_rows: float = 1
-    """How many plain rows a token of its answers is on average, and one that waits for prefill."""
+    """For how long none of its new prompts could start."""
 
     @property
-    def decode_rows(self) -> float:
-        return self.answers * self.token_rows
-
-    @property
-    def queue_weight(self) -> float:
-        return self.share.weight / self.queues
-
-    @property
-    def answers(self) -> int:
-        return self.streams + len(self.throttled)
+    def is_slowed(self) -> bool:
+        return self.speed < 1
 
 
 @dataclass(eq=False, slots=True)
@@ -118,13 +104,21 @@ class Choice:
         return range(max(start, self.unscored), min(end, len(self.prompt) - 1))
 
 
-class Session:
-    """One request on this ring, from its `Open` until its last rows are back."""
+class Whole:
+    """What a gateway knows as one session: a `Session`, or a `Group` of them."""
 
-    def __init__(self, gateway: int, request: Open, tenant: Tenant, served_s: float) -> None:
+    def __init__(self, gateway: int, request: Open) -> None:
         self.gateway = gateway
         self.id = request.session
         self.request = request
+        self.state = State.NEW
+
+
+class Session(Whole):
+    """One sequence on this ring, from its `Open` until its last rows are back."""
+
+    def __init__(self, gateway: int, request: Open, tenant: Tenant, served_s: float) -> None:
+        super().__init__(gateway, request)
         self.tenant = tenant
         root = msgpack.encode((request.tenant, request.options.cache_salt))
         self._digests = [blake2b(root, digest_size=16, person=b"root").digest()]
@@ -142,10 +136,9 @@ class Session:
         self.max_tokens = request.options.max_tokens
         self.most_rows = len(self.tokens) + self.tokens_left + BLOCK_ROWS
         """What it would hold of the cache if it reached its `max_tokens`."""
-        self.state = State.NEW
 
         # Its request's other sessions, if there are any.
-        self.group: Group | None = None
+        self.group: Whole | None = None
         self.choice: Choice | None = None
         self.seats = 1
         """What it counts as in the limits on sessions: itself, and the choices that await it."""
@@ -153,7 +146,7 @@ class Session:
         """Another session of its request has begun."""
         self.lender: Session | None = None
         self.lent_rows = 0
-        """Another prompt of its list runs so many of its rows. See `lending`."""
+        """Another prompt runs so many of its rows, until it starts. See `lending`."""
         self.rests = False
         """It is `RESTING`, or will be once its rows are back."""
 
@@ -202,7 +195,7 @@ class Session:
         # Its place among the sessions that wait for prefill.
         self.priority = Priority.REPLAY if request.generated else Priority.PROMPT
         if request.purpose == "warm":
-            self.priority = Priority.WARMING
+            self.priority = Priority.FLEX
         self.silent_since = served_s - request.waited_s
         """When it last had a token, or else reached its gateway, by the clock of `opened_at`."""
         self.read_at = -math.inf
@@ -217,14 +210,11 @@ class Session:
         # Its tokens' deadlines.
         self.token_due = 0.0
         """When the next token must be back, for the answer to meet the plan's targets so far."""
-        self.first_token_at = 0.0
-        self.first_token_late = False
         self.progress_mark = 0
         """`made`, when the head last looked for sessions that show no progress."""
 
     @property
-    def whole(self) -> "Session | Group":
-        """What the gateway knows as one session."""
+    def whole(self) -> Whole:
         return self.group or self
 
     @property
@@ -243,9 +233,9 @@ class Session:
     def runs_first(self) -> "Session":
         """Itself, or the prompt whose rows must be back before it starts."""
         session = self
-        while (lender := session.lender) and not (
-            session.attempt or lender.ending.count or lender.returned >= session.lent_rows
-        ):
+        while (lender := session.lender) and lender.state in _LENDING:
+            if lender.returned >= session.lent_rows:
+                break
             session = lender
         return session
 
@@ -288,6 +278,10 @@ class Session:
         """The most that it may still make."""
         return self.max_tokens - self.ending.count
 
+    def late_deadline(self, limits: Limits, reading_s: float) -> float:
+        long_s = max(0, reading_s - limits.first_token_s / 2)
+        return self.token_due + LATE_QUEUES * limits.queue_s + LATE_READING * long_s
+
     def digest(self, index: int) -> bytes:
         """Block -1 stands for the tenant and its salt."""
         shared = len(self._shared_digests)
@@ -318,7 +312,7 @@ class Session:
     def begin_attempt(self, seat: int) -> None:
         request = self.request
         options = request.options
-        self.seat = seat
+        self.seat, self.lender, self.lent_rows = seat, None, 0
         # Usage tells which attempt was the first by this time.
         self.began = self.began + 1e-5 if self.attempt else request.began
         self.attempt = _following(self.attempt) if self.attempt else self.id

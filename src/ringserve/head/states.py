@@ -2,8 +2,8 @@
 
     NEW -> WAITING -> PREFILL -> PREFILLED -> READY <-> DECODING -> CLOSED
 
-That is the usual life. The other states come with a loss, a full cache or a tenant beyond its
-share. Only `queues.Queues.move` changes a session's state, and it checks `LIFE`.
+That is the usual life. The other states come with a loss or a full cache.
+Only `queues.Queues.move` changes a session's state, and it checks `LIFE`.
 """
 
 from enum import IntEnum, auto
@@ -26,8 +26,6 @@ class State(IntEnum):
     """After a loss, the session lacks so few rows that they go ahead of everything."""
     NEEDS_BLOCK = auto()
     """The session has filled its last block, and none is free yet."""
-    THROTTLED = auto()
-    """The session sits out a few rounds, because its tenant is beyond its share."""
     PREEMPTED = auto()
     """The session gives up its blocks as soon as none of its rows is in flight."""
     RESTING = auto()
@@ -39,7 +37,7 @@ class State(IntEnum):
 _S = State
 _STOPPED = {_S.PREEMPTED, _S.CLOSED}
 _REWOUND = {_S.PREFILL, _S.CATCHING_UP, _S.NEEDS_BLOCK}
-_HAS_TOKEN = {_S.READY, _S.NEEDS_BLOCK, _S.THROTTLED}
+_HAS_TOKEN = {_S.READY, _S.NEEDS_BLOCK}
 
 LIFE: dict[State, set[State]] = {
     _S.NEW: {_S.WAITING},
@@ -50,7 +48,6 @@ LIFE: dict[State, set[State]] = {
     _S.DECODING: _HAS_TOKEN | _REWOUND | _STOPPED,
     _S.CATCHING_UP: {_S.DECODING} | _REWOUND | _STOPPED,
     _S.NEEDS_BLOCK: {_S.READY} | _REWOUND | _STOPPED,
-    _S.THROTTLED: {_S.READY, _S.CATCHING_UP} | _STOPPED,
     _S.PREEMPTED: {_S.WAITING, _S.RESTING, _S.CLOSED},
     _S.RESTING: {_S.WAITING, _S.CLOSED},
     _S.CLOSED: set(),
@@ -59,4 +56,4 @@ LIFE: dict[State, set[State]] = {
 
 AWAITS_PREFILL = frozenset({_S.WAITING, _S.PREFILL})
 STREAMING = frozenset({_S.READY, _S.DECODING, _S.CATCHING_UP, _S.NEEDS_BLOCK})
-"""The planner makes room in every round for the sessions in these states."""
+"""The microbatches have a seat for each session in these states."""

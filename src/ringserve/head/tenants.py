@@ -1,10 +1,11 @@
 """The tenants that have sessions on a ring, and each one's share of it.
 
 A tenant's share is its weight over the weights of all that use the same thing. Other generations
-and placements use the same devices, and a placement that drains the same cache, so their tenants
-count too. Prefill is shared in `waiting`, the cache in `room`, and decode in `throttling`.
+and placements may use the same memory, so their tenants count too. Time is shared in `shares` and
+`waiting`, and the cache in `room`.
 """
 
+from collections import Counter
 from collections.abc import Container, Iterable, Iterator
 
 from ringserve.head.session import Session, Tenant
@@ -13,38 +14,17 @@ from ringserve.protocol.sessions import Share
 
 
 class Elsewhere:
-    """What tenants have under other heads."""
+    """What tenants hold under other heads, by name."""
 
     def __init__(self, claims: Iterable[Claim] = (), here: Container[str] = ()) -> None:
-        self.claims = merged(claims)
-        self.answers = sum(claim.answers for claim in self.claims.values())
-        self.decode_rows = sum(claim.decode_rows for claim in self.claims.values())
-        self.blocks = sum(claim.blocks for claim in self.claims.values())
-        self.absent_weight = sum(c.weight for c in self.claims.values() if c.tenant not in here)
+        self.weights: dict[str, float] = {}
+        self.blocks: Counter[str] = Counter()
+        for claim in claims:
+            self.weights[claim.tenant] = claim.weight
+            self.blocks[claim.tenant] += claim.blocks
+        self.all_blocks = self.blocks.total()
+        self.absent_weight = sum(w for name, w in self.weights.items() if name not in here)
         """Of those that have no session under this head."""
-
-    def of(self, tenant: Tenant) -> Claim:
-        return self.claims.get(tenant.name, _NOTHING)
-
-
-_NOTHING = Claim("", 0)
-
-
-def merged(claims: Iterable[Claim]) -> dict[str, Claim]:
-    """One for each tenant."""
-    by_name: dict[str, Claim] = {}
-    for claim in claims:
-        before = by_name.get(claim.tenant, _NOTHING)
-        by_name[claim.tenant] = Claim(
-            claim.tenant,
-            claim.weight,
-            before.answers + claim.answers,
-            before.blocks + claim.blocks,
-            before.waiting_rows + claim.waiting_rows,
-            before.decode_rows + claim.decode_rows,
-            before.prefill_rows + claim.prefill_rows,
-        )
-    return by_name
 
 
 class Tenants:
@@ -53,6 +33,8 @@ class Tenants:
     def __init__(self) -> None:
         self.on_devices = Elsewhere()
         self.in_cache = Elsewhere()
+        self.is_draining = False
+        """A newer placement's head takes the new requests."""
         self.beside: list[Tenants] = []
         """Those of this ring's other generations, while a new session is being judged."""
         self.warming = Tenant("", Share())
@@ -70,12 +52,12 @@ class Tenants:
     def __iter__(self) -> Iterator[Tenant]:
         return iter(self._by_name.values())
 
-    def sessions_of(self, name: str) -> int:
-        return self._by_name[name].sessions if name in self._by_name else 0
-
     def on_ring(self, name: str) -> list[Tenant]:
         """What counts against a tenant's own limits."""
         return [each._by_name[name] for each in (self, *self.beside) if name in each._by_name]
+
+    def claims(self) -> list[Claim]:
+        return [Claim(tenant.name, tenant.share.weight, tenant.blocks) for tenant in self]
 
     def note_others(self, on_devices: Iterable[Claim], in_cache: Iterable[Claim]) -> None:
         self.on_devices = Elsewhere(on_devices, self._by_name)
@@ -111,21 +93,21 @@ class Tenants:
             self._by_name[tenant.name] = tenant
             self._weights += tenant.share.weight
             for others in (self.on_devices, self.in_cache):
-                others.absent_weight -= others.of(tenant).weight
+                others.absent_weight -= others.weights.get(tenant.name, 0)
         tenant.sessions += seats
         self.sessions += seats
         if not tenant.sessions and tenant is not self.warming:
             del self._by_name[tenant.name]
             self._weights = self._weights - tenant.share.weight if self._by_name else 0
             for others in (self.on_devices, self.in_cache):
-                others.absent_weight += others.of(tenant).weight
+                others.absent_weight += others.weights.get(tenant.name, 0)
 
     def share_of(self, tenant: Tenant, others: Elsewhere | None = None) -> float:
         weight = tenant.share.weight
         weights = self._weights + (others.absent_weight if others else 0)
         if not tenant.sessions:
-            weights += weight - (others.of(tenant).weight if others else 0)
+            weights += weight - (others.weights.get(tenant.name, 0) if others else 0)
         return weight / weights
 
     def is_alone(self, tenant: Tenant, others: Elsewhere) -> bool:
-        return self._by_name.keys() <= {tenant.name} >= others.claims.keys()
+        return self._by_name.keys() <= {tenant.name} >= others.weights.keys()

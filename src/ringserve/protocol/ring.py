@@ -63,19 +63,6 @@ class Need(IntEnum):
     PROMPTS = 4
 
 
-class Hint(Struct, frozen=True, array_like=True):
-    """The head's timetable. Only scheduling code reads it, and a wrong one costs only time."""
-
-    round: int = 0
-    next_round_s: float = 0
-    """On a ring's last decode batch of a round: how long after its first the next round is due.
-    On a prefill batch it is infinite if the ring has no streams. Otherwise it is 0."""
-    prefill_step_s: float = 0
-    """The longest that a prefill step should be."""
-    target_s: float = 0
-    """The inter-token target in force."""
-
-
 class Batch(Struct, frozen=True, array_like=True):
     """The header of a batch. Its table and rows lie in a buffer of the host's shared memory."""
 
@@ -90,7 +77,6 @@ class Batch(Struct, frozen=True, array_like=True):
     """The stage that runs it next."""
     follows: int = 0
     """How many batches of the same step come after this one."""
-    hint: Hint = Hint()
     attachment_bytes: int = 0
     """The size of what it carries to the last stage beside its rows. See `attachments`."""
     context: int = 0
@@ -137,17 +123,11 @@ class StageCost(NamedTuple):
 
 
 class Claim(Struct, frozen=True, array_like=True):
-    """What a tenant has under one head. Heads that share devices or a cache count each other's."""
+    """What a tenant holds under one head. Heads that share memory count each other's."""
 
     tenant: str
     weight: Annotated[float, Meta(gt=0)]
-    answers: int = 0
     blocks: int = 0
-    waiting_rows: float = 0
-    decode_rows: float = 0
-    prefill_rows: float = 0
-    """These three are plain rows: those that wait, those of one token for each of its answers,
-    and those that need prefill steps or are on their way round in one."""
 
 
 class CacheSize(Struct, frozen=True, array_like=True):

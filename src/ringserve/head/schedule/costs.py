@@ -145,6 +145,8 @@ class RingCosts:
         """How long a batch that meets no queue spends in stages and on wires."""
         self.context_s = whole.read_s + whole.attend_s
         """What each position of a stream's context adds to its microbatch's trip."""
+        self.layers = statistics.fmean(layers)
+        """Of a stage, on average."""
         self.slow_stages = self._find_slow(layers)
 
     def for_streams(self, context: float) -> "RingCosts":

@@ -1,22 +1,19 @@
 """What a planned ring will carry, from costs that were stated or measured elsewhere.
 
-It uses the planner's own arithmetic, and adds only what a running head would have measured.
+It uses the head's own arithmetic, and adds only what a running head would have measured.
 """
 
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from ringserve.head.schedule.capacity import use
+from ringserve.head.schedule.budget import Budget
 from ringserve.head.schedule.costs import Cost, RingCosts, size_between
-from ringserve.head.schedule.planner import reachable_target_s
-from ringserve.head.schedule.rounds import Conditions
 from ringserve.protocol.control import LinkSpeed
 from ringserve.protocol.plan.schema import Limits, Ring
 
 HOP_S = 0.0014
 """What passing a step to the next host takes, besides its time on the wire."""
-HOP_JITTER_S = 0.0006
 HANDOVER_S = 0.0002
 RELOAD_SHARE = 0.93
 """What is left while two generations share the device slots."""
@@ -70,14 +67,13 @@ def forecast(
             cost = cost._replace(link_row_s=row_bytes / speed.bytes_per_s)
             overhead_s += HOP_S + speed.delay_s
         costs.append(cost)
-    jitter_s = HOP_JITTER_S * sum(cost.link_row_s > 0 for cost in costs)
     ring_costs = RingCosts(costs, [len(stage.layers) for stage in ring.stages])
     context = math.ceil(demand.context_rows)
     prompt = size_between(max(0, context - math.ceil(demand.prefill_rows)), context)
     weight = ring_costs.dearest.plain_rows(prompt) / prompt.rows
-    conditions = Conditions(ring_costs, [], limits, overhead_s, jitter_s, context, weight)
-    tokens_per_s, kind, index = _knee(conditions, demand.prefill_rows / demand.answer_tokens)
-    period_s = reachable_target_s(conditions)
+    budget = Budget(ring_costs, limits, context, weight, overhead_s)
+    tokens_per_s, kind, index = _knee(budget, demand.prefill_rows / demand.answer_tokens)
+    period_s = budget.target_s
     if kind == "link":
         busiest = f"the link from {hosts[index]} to {hosts[index + 1]}"
     else:
@@ -94,10 +90,10 @@ def forecast(
     return Forecast(ring.name, round(rate), round(reloading), round(period_s * 1000), bottleneck)
 
 
-def _knee(conditions: Conditions, prefill_ratio: float) -> tuple[float, str, int]:
+def _knee(budget: Budget, prefill_ratio: float) -> tuple[float, str, int]:
     """`use` measures shares only within a range, so a far guess takes a few tries."""
     tokens_per_s = _FIRST_GUESS
     for _ in range(5):
-        used = use(conditions, tokens_per_s, tokens_per_s * prefill_ratio)
+        used = budget.use(tokens_per_s, tokens_per_s * prefill_ratio)
         tokens_per_s /= used.share
     return tokens_per_s, *used.bottleneck

@@ -226,8 +226,8 @@ class AgentCore:
         for member in self.members:
             if member.head:
                 assigned = loads[member.id.generation]
-                member.head.retiring = assigned.states[member.id.ring] is RingState.DRAINING
-                leaving = member.head.retiring or member.id.ring in assigned.resting
+                drains = assigned.states[member.id.ring] is RingState.DRAINING
+                leaving = drains or member.id.ring in assigned.resting
                 # The streams of the placement before may yet need this one.
                 leaving &= member.id.ring not in assigned.outgoing
                 closing = member.head.closing

@@ -78,7 +78,6 @@ class DeviceSlot:
             if may_pause or first.batch.probe or self._is_starved(queue, first.queued_at, now):
                 resumes = bool(queue.paused)
                 buffers, queue.paused = queue.paused or queue.take_prefill(), []
-                may_pause &= not self._scheduler  # The head's timed rounds need whole steps.
                 self._start(queue, buffers, finishing, now, may_pause, resumes)
                 return
         if decode:

@@ -1,0 +1,41 @@
+"""What the generations and placements on one ring's devices have in common.
+
+They share one queue, so a reload gives no tenant a second share and no overload a new allowance.
+A head uses a `Devices` of its own while its first stage cannot run, so that it holds up no other.
+"""
+
+from collections.abc import Iterator
+
+from ringserve.head.door import Door
+from ringserve.head.pace import Pace
+from ringserve.head.rates import Rate
+from ringserve.head.schedule.budget import Load
+from ringserve.head.session import Tenant
+from ringserve.head.tenants import Tenants
+from ringserve.head.waiting import Waiting
+
+LATE_MEMORY_S = 20.0
+
+
+class Devices:
+    def __init__(self) -> None:
+        self.waiting = Waiting()
+        """The replay and chat classes."""
+        self.flex = Waiting()
+        """The sessions that get only the time and the room that those leave."""
+        self.doors: dict[str, Door] = {}
+        self.heads: dict[Tenants, Pace] = {}
+        self.prefilled = Rate()
+        """The plain rows of clients' prompts."""
+        self.first_tokens = Rate(LATE_MEMORY_S)
+        self.late_first_tokens = Rate(LATE_MEMORY_S)
+
+    @property
+    def tenants(self) -> Iterator[Tenant]:
+        """A tenant comes once for each head that has sessions of it."""
+        return (tenant for tenants in self.heads for tenant in tenants)
+
+    def load_beside(self, pace: Pace) -> Load:
+        """What the other heads' streams take."""
+        loads = [each.own_load for each in self.heads.values() if each is not pace]
+        return Load(sum(each.stage for each in loads), sum(each.link for each in loads))

@@ -1,0 +1,118 @@
+"""How long a tenant's queue may be when a prompt arrives that cannot be on time.
+
+A queue helps with a burst, and with clients that each wait for their answers. In an overload it
+would only spend the ring on late prompts. So the door shuts once refusals last or the tenant's
+sessions keep growing, and a shut door allows almost no queue.
+
+The retries of waiting clients look like an overload until they are let in. So the door opens again
+when refusals stop, when demand falls, and from time to time. journal/decisions/self-clocked-head.md
+has the alternatives.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+from ringserve.head.rates import Rate
+from ringserve.protocol.plan.schema import Limits
+
+BURST_S = 2.0
+"""What joins a queue within this time of its first late prompt, or of a replay, is a burst."""
+BURST_QUEUES = 3.2
+"""The longest queue that a burst may leave, in times `queue_s`. 800 clients can start together."""
+CALM_S = 5.0
+"""An overload is over after so long with no refusal."""
+FIRST_SHUT_S = 30.0
+NEXT_SHUT_S = 240.0
+"""Opening the door in an overload makes some prompts late, so it is tried rarely."""
+FALLS = {5.0: 0.8, 20.0: 0.9}
+"""Demand has fallen if its rate over so many seconds is clearly below this share of too much."""
+SHUT_QUEUE = 0.125
+"""What a new conversation may find behind a shut door, as a share of `first_token_s`.
+A later turn may find all of that time."""
+
+
+@dataclass(slots=True)
+class Door:
+    """It exists while its tenant has late prompts or refusals, in any generation."""
+
+    burst_until: float
+    burst_s: float = 0
+    """The shortest that the queue has been since its burst."""
+    settled_at: float = math.inf
+    most_sessions: float = 0
+    """After `settled_at`, more sessions than this are an overload."""
+    refusing_since: float = math.inf
+    refused_at: float = -math.inf
+    opens_at: float = math.inf
+    """It is finite while the door is shut."""
+    has_reopened: bool = False
+    demands: dict[float, Rate] = field(default_factory=lambda: {s: Rate(s) for s in FALLS})
+    excess: dict[float, float] = field(default_factory=lambda: dict.fromkeys(FALLS, 0))
+    """The requests in each of those times that are known to be too many."""
+
+    def asked(self, now: float, replays: object) -> None:
+        for rate in self.demands.values():
+            rate.add(1, now)
+        if replays:  # They may have come since the last tick.
+            self.burst_until = now + BURST_S
+
+    @property
+    def is_shut(self) -> bool:
+        return self.opens_at < math.inf
+
+    def longest_wait_s(self, limits: Limits, wait_s: float, now: float, *, is_new: bool) -> float:
+        """For a prompt that finds a queue of `wait_s`."""
+        if self.is_shut:
+            return min(limits.queue_s, limits.first_token_s * (SHUT_QUEUE if is_new else 1))
+        burst_s = wait_s if now < self.burst_until else self.burst_s
+        return min(limits.queue_s + burst_s, BURST_QUEUES * limits.queue_s)
+
+    def refused(self, now: float) -> None:
+        if now > self.refused_at + BURST_S:
+            self.refusing_since = now
+        self.refused_at = now
+        if now >= self.refusing_since + BURST_S:
+            self._shut(now)
+
+    def _shut(self, now: float) -> None:
+        if not self.is_shut:
+            self.opens_at = now + (NEXT_SHUT_S if self.has_reopened else FIRST_SHUT_S)
+            self.refused_at = now
+
+    def tick(
+        self, limits: Limits, wait_s: float, sessions: int, now: float, replays: object
+    ) -> bool:
+        """`wait_s` is 0 unless a late prompt waits. Return whether the door is still needed."""
+        if replays:
+            self.burst_until, self.settled_at = now + BURST_S, math.inf
+        self.burst_s = wait_s if now < self.burst_until else min(self.burst_s, wait_s)
+        if self.is_shut:
+            self._watch_demand(limits, wait_s, now)
+        elif wait_s <= limits.first_token_s and not self.has_reopened:
+            self.settled_at, self.most_sessions = math.inf, 0
+        elif now < self.settled_at:
+            self.settled_at = min(self.settled_at, now + limits.queue_s)
+            self.most_sessions = max(self.most_sessions, sessions + math.sqrt(sessions))
+        elif sessions > self.most_sessions:
+            self._shut(now)
+        elif now > self.settled_at + limits.queue_s:
+            self.has_reopened = False
+        return bool(wait_s or self.is_shut or now < self.refused_at + CALM_S)
+
+    def _watch_demand(self, limits: Limits, wait_s: float, now: float) -> None:
+        demand = {seconds: rate.per_s(now) * seconds for seconds, rate in self.demands.items()}
+        if not self.has_reopened:
+            self.excess = {each: max(count, self.excess[each]) for each, count in demand.items()}
+        has_fallen = wait_s <= limits.first_token_s and any(
+            demand[each] < FALLS[each] * count - 1.5 * math.sqrt(count)
+            for each, count in self.excess.items()
+        )
+        is_calm = now > self.refused_at + CALM_S
+        if has_fallen or is_calm or now > self.opens_at:
+            # Refused clients have this long to return. The first timed try is brief, and so cheap.
+            is_brief = not (has_fallen or is_calm or self.has_reopened)
+            self.settled_at = now + (BURST_S if is_brief else limits.queue_s)
+            self.opens_at, self.has_reopened = math.inf, not is_calm
+            per_s = self.demands[min(FALLS)].per_s(now)
+            self.excess = {seconds: per_s * seconds for seconds in FALLS}
+            self.most_sessions, self.refusing_since = 0, now
