@@ -43,7 +43,7 @@ from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol import control
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import Tombstones
-from ringserve.protocol.plan.schema import Limits, Plan
+from ringserve.protocol.plan.schema import Plan
 from tests.schedule.model_ring import ModelRing, Shape
 
 SLICE_S = 0.004
@@ -88,8 +88,8 @@ class LightRing(ModelRing):
             gateway.linked.add(self)
             self.cell.at(self.now - self.origin, gateway.tell, "head_linked", self.head_host)
 
-    def stop(self, host, seconds):
-        self.pause(host, max(seconds, self._paused.get(host, 0) - self.now))
+    def pause(self, host, seconds):
+        super().pause(host, max(seconds, self._paused.get(host, 0) - self.now))
 
 
 class Front:
@@ -160,14 +160,12 @@ class Front:
 
 
 class Cell:
-    def __init__(self, args):
+    def __init__(self, args, shape, traffic):
         self.now, self.events, self.order = 0.0, [], itertools.count()
         self.args, self.random = args, Random(args.seed)
         self.requests, self.counts, self.retries = [], Counter(), 0
-        limits = Limits(**{name: int(value) for name, value in args.limits})
-        shape = Shape(wire_us=13.7, check_order=False, limits=limits, **HOPS["usual"])
         rings = place([shape.layers] * args.rings, shape.stages_per_host)
-        self.shape, self.plan = shape, Plan("model", "/model", rings, limits=limits)
+        self.shape, self.plan = shape, Plan("model", "/model", rings, limits=shape.limits)
         self.gateways = [Front(self, number) for number in range(args.gateways or args.rings)]
         self.rings = [LightRing(self, ring, shape, self.random.random()) for ring in rings]
         self.hosts = {
@@ -176,7 +174,7 @@ class Cell:
             for number, host in enumerate(ring.hosts)
         }
         self.assign({1: RingState.SERVING})
-        self.traffic = ChatTraffic(args.seed, MIXES[args.mix])
+        self.traffic = traffic
         self.crowds = [*scenes.crowds((), args.warm)]
         arrivals = crowded(self.traffic.arrivals(args.rate * args.rings), self.crowds)
         self.at(1, self.start, enumerate(arrivals))
@@ -222,7 +220,7 @@ class Cell:
             if kind == "slow":
                 ring.slowdown[[stage.host for stage in ring.ring.stages].index(host)] = SLOWDOWN
             else:
-                ring.stop(host, for_s + TAIL_S * (kind == "lose"))
+                ring.pause(host, for_s + TAIL_S * (kind == "lose"))
 
     # Clients, which behave as the benchmark's own do
 
@@ -290,13 +288,14 @@ def main():
     parser.add_argument("--gateways", type=int, help="default: one for each ring")
     parser.add_argument("--rate", type=float, default=3200, help="tokens/s a ring")
     parser.add_argument("--mix", choices=MIXES, default="chat")
-    parser.add_argument("--limits", type=lambda text: text.split("="), action="append", default=[])
+    parser.add_argument("--hops", choices=HOPS, default="usual", help="see simulated_reload")
     parser.add_argument("--warm", type=float, default=scenes.WARM_S)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--processes", type=int, default=4)
     args = parser.parse_args()
     gc.disable()  # A collection would copy every page that a fork shares.
-    cell = Cell(args)
+    shape = Shape(wire_us=13.7, check_order=False, **HOPS[args.hops])
+    cell = Cell(args, shape, ChatTraffic(args.seed, MIXES[args.mix]))
     cell.run(args.warm)
     print(f"{args.rings} light rings, warm after {time.process_time():.0f} s of CPU", flush=True)
     with multiprocessing.get_context("fork").Pool(args.processes, maxtasksperchild=1) as pool:
