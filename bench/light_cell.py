@@ -6,7 +6,7 @@ Gateways, agents and heads are the real cores. Stages and links are the model of
 `tests/schedule/model_ring.py`, and the loader is a script. A ring costs about a fifth of a core.
 The cell warms up once, and each case is then played in a fork of it. A case is a scene, and any of:
 
-    starved            as `--starved`, which then begins 20 s before the scene
+    starved            from 20 s before it, rings lose a median of 3% of their time, some far more
     length_s=40        another value for a field of the scene
     module.NAME=0.5    another value for a constant, as in gateway.core.TICK_S
 
@@ -19,10 +19,12 @@ import gc
 import heapq
 import importlib
 import itertools
+import math
 import multiprocessing
 import time
 from collections import Counter
 from random import Random
+from statistics import NormalDist
 
 from bench.simulated_reload import ANSWER_WORD, HOPS, HexTokenizer
 from ringserve.gateway import instructions as do
@@ -51,6 +53,8 @@ SLICE_S = 0.004
 STAGED_S, TRIED_S = 2, 8
 """From a reload's start until its stages start, and until it serves."""
 STARVED_LEAD_S = 20
+STOLEN = NormalDist(math.log(0.03), 1.1)
+"""The logarithm of the share of time that a starved ring loses, as measured on 84 rings."""
 TAIL_S = 8
 
 
@@ -251,6 +255,15 @@ class Cell:
         gateway.tell("arrived", Arrival(client, "", ask, self.now))
 
 
+def starvation(rings, until_s, random):
+    """Every host stops for 15 ms at a time. Most rings lose little time, and a few lose much."""
+    for number, ring in enumerate(rings):
+        share = min(0.5, math.exp(STOLEN.inv_cdf((number + 0.5) / len(rings))))
+        act = scenes.Act("stop", stop_s=0.015, every_s=0.015 / share)
+        for host in ring.hosts:
+            yield from scenes.repeated(act, host, 0, until_s, random)
+
+
 def play(case):
     name, *words = case.split("+")
     for key, value in (word.split("=") for word in words if "=" in word):
@@ -267,7 +280,7 @@ def play(case):
     end = at + scene.length_s + TAIL_S
     cell.retries, cell.crowds[:] = scene.retries, [*cell.crowds, [*scenes.crowds([name], at)][-1]]
     strikes = [*scenes.strikes([name], at, rings, len(cell.gateways), random)]
-    strikes += scenes.starvation(rings, end, random) if "starved" in words else ()
+    strikes += starvation(rings, end, random) if "starved" in words else ()
     for strike in (each for each in strikes if each.at_s >= cell.args.warm):
         cell.at(strike.at_s, cell.strike, *strike[1:])
     began, cpu_s, counts = cell.now, time.process_time(), cell.counts.copy()

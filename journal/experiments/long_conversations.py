@@ -1,11 +1,10 @@
 """Long conversations near capacity, on ten small light rings that read 1,000 rows a second.
 
-    python -m journal.experiments.long_conversations RATE[+WORD...] ...
+    python -m journal.experiments.long_conversations RATE[+WORD...]
 
 RATE is conversations a second. Each has 8 turns that add 700 tokens. Words take one rule away:
     stay    a later turn goes only to the ring that has its cache, also after a refusal there
     patient a refused turn is not retried, and its conversation ends
-    queue=S `queue_s`
 """
 
 import sys
@@ -14,11 +13,9 @@ from collections import Counter
 from random import Random
 
 from bench import light_cell
-from ringserve.gateway import instructions as do
 from ringserve.proof.bench.record import UNFINISHED
 from ringserve.proof.bench.score import as_if_ended, miss
 from ringserve.proof.bench.traffic import Conversation, Turn, words
-from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.sessions import Ended, Open
 from tests.schedule.model_ring import Shape
 
@@ -37,18 +34,20 @@ class Long:
         def about(mean):
             return int(mean * random.uniform(0.3, 1.7))
 
-        turns = (Turn(random.expovariate(1 / 3), words(random, about(700)), about(60)) for _ in range(8))
+        turns = (
+            Turn(random.expovariate(1 / 3), words(random, about(700)), about(60)) for _ in range(8)
+        )
         return Conversation(0, words(random, 16), tuple(turns))
 
 
-def watch(cell, stay):
-    """Count the rows that heads are asked to read again. With `stay`, refuse such sessions."""
-    homes, counts, hear = {}, Counter(), light_cell.LightRing.hear
+def keep_at_home(cell):
+    """Any other ring refuses a conversation."""
+    homes, hear = {}, light_cell.LightRing.hear
 
     def heard(ring, event, gateway, message):
         if isinstance(message, Open):
             opening = message.tokens[:64]
-            if stay and homes.get(opening, ring) is not ring:
+            if homes.get(opening, ring) is not ring:
                 refusal = Ended(message.ring, message.session, "overloaded", retry_after_s=1)
                 tell = cell.gateways[gateway].tell
                 return cell.at(cell.now, tell, "from_head", ring.head_host, refusal)
@@ -56,17 +55,16 @@ def watch(cell, stay):
         return hear(ring, event, gateway, message)
 
     light_cell.LightRing.hear = heard
-    return counts
 
 
 def run(case):
     rate, *options = case.split("+")
-    limits = Limits(**{"queue_s": float(w[6:]) for w in options if w.startswith("queue=")})
-    shape = Shape((1, 1), 1, batch_ms=20, row_us=1000, check_order=False, limits=limits)
+    shape = Shape((1, 1), 1, batch_ms=20, row_us=1000, check_order=False)
     args = Namespace(rings=RINGS, gateways=3, rate=float(rate) / RINGS, seed=1, warm=0)
     cell = light_cell.Cell(args, shape, Long())
     cell.retries = 0 if "patient" in options else 2
-    watch(cell, "stay" in options)
+    if "stay" in options:
+        keep_at_home(cell)
     cell.run(LENGTH_S + 15)
     for request in (each for each in cell.requests if each.error == UNFINISHED):
         request.end = cell.now

@@ -7,7 +7,7 @@ from concurrent.futures import wait
 
 import pytest
 
-from ringserve.proof.bench import control_plane, scenarios
+from ringserve.proof.bench import control_plane, faults
 from ringserve.proof.history import now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
@@ -109,7 +109,7 @@ def test_no_stream_is_lost_with_a_host_the_leading_loader_and_etcds_leader(
         victims = [*control_plane.leaders(cluster), "h2"]
         stream = long_stream(run, 0)
         run.traffic.start_clients(6, COUNTABLE)
-        scenarios.lose(cluster, victims[::-1])
+        faults.lose(cluster, victims[::-1])
         lost_at = now()
         assert stream.result().outcome == "complete"
         record_property("longest gap in seconds (aim 15)", round(run.longest_gap(lost_at), 1))

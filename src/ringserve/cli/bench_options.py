@@ -164,7 +164,6 @@ def add_hosts_and_faults(parser: argparse.ArgumentParser) -> None:
         help="each at its own times (the default), all at once, or only the middle one",
     )
     add("--scene", type=scene_names, default=(), metavar="NAME[,NAME...]", help="cell: in turn")
-    add("--starved", action="store_true", help="cell: stop most rings a little, and a few a lot")
     add("--slowed", type=_count, default=1, metavar="N", help="make time pass N times more slowly")
     add("--fault", choices=faults.KINDS, help="what goes wrong during the window")
     add(
@@ -217,10 +216,8 @@ def settings_from(args: argparse.Namespace) -> Settings:
         defaults["gateways"] = rings = args.rings or defaults["rings"]
         args.rate = rings * (args.rate or defaults["rate"])
         args.window = sum(scenes.SCENES[name].length_s for name in args.scene)
-    if args.fault in faults.OF_GATEWAYS:
-        defaults["gateways"] = 2
-    if args.fault in faults.SCENARIOS:
-        defaults |= faults.SCENARIOS[args.fault].defaults
+    if args.fault:
+        defaults |= faults.KINDS[args.fault].defaults
     if args.deep:
         defaults |= {"stages": args.total_stages, "stages_per_host": workloads.DEEP_STAGES_PER_HOST}
     defaults["layers"] = max(defaults["layers"], args.stages or defaults["stages"])
@@ -274,7 +271,6 @@ def settings_from(args: argparse.Namespace) -> Settings:
         idle_s=args.idle,
         check_idly=args.check_idly,
         scenes=args.scene,
-        starved=args.starved,
     )
 
 
@@ -293,10 +289,7 @@ def _check(args: argparse.Namespace) -> None:
             and (args.rate or args.sessions or args.trace),
             "agents set their own pace; drop --rate, --sessions and --trace",
         ),
-        (
-            (args.scene or args.starved) and args.workload != "cell",
-            "--scene and --starved belong to the cell workload",
-        ),
+        (args.scene and args.workload != "cell", "--scene belongs to the cell workload"),
         (
             args.workload == "cell" and (args.window or args.reload or args.fault or args.plan),
             "a cell follows its --scene; drop --window, --reload, --fault and --plan",
@@ -350,7 +343,7 @@ def _setup(args: argparse.Namespace) -> Setup:
     shipment = args.layer_mb and Shipment(args.layer_mb, args.source_link[0], args.link)
     if args.workload == "weights-fleet":
         links = Links(FAST, 0, ())
-    replicated = args.fault in faults.SCENARIOS and faults.SCENARIOS[args.fault].replicated
+    replicated = args.fault == "lose-control-plane"
     return Setup(
         _shape(args), links, args.gateways, tenants, args.encrypt_rows, spares, shipment, replicated
     )
@@ -371,10 +364,9 @@ def _shape(args: argparse.Namespace) -> Shape:
     else:
         splits = [args.split or even_split(args.layers, args.stages)] * args.rings
         rings = place(splits, args.stages_per_host)
-    standby = args.fault in faults.STANDBYS if args.standby is None else args.standby
-    if standby and not args.plan:
-        more = range(2, faults.STANDBYS.get(args.fault, 1) + 1)
-        spares = (SPARE, *(f"{SPARE}{number}" for number in more))
+    usual = faults.KINDS[args.fault].standbys if args.fault else 0
+    if (usual if args.standby is None else args.standby) and not args.plan:
+        spares = (SPARE, *(f"{SPARE}{number}" for number in range(2, usual + 1)))
         rings = tuple(replace(ring, standby=spares) for ring in rings)
     delays = {name: vars(args)[name] for name in _DELAYS if vars(args)[name] is not None}
     tables: dict[str, dict[str, Any]] = {}

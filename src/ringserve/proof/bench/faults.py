@@ -3,14 +3,14 @@
 import re
 import signal
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 from ringserve.proof import history, sickness
-from ringserve.proof.bench import scenarios
+from ringserve.proof.bench import control_plane
 from ringserve.proof.bench.hosts import shape, speed_of
 from ringserve.proof.bench.shape import SPARE
 from ringserve.proof.bench.target import Setup
@@ -24,31 +24,34 @@ from ringserve.proof.oracle import Oracle
 from ringserve.proof.watch import usage
 from ringserve.system.errors import RingserveError
 
-SICKNESSES = (*sickness.LOST_PACKETS, "hang-stage", "unkillable-stage", "slow-stage", "slow-link")
+
+@dataclass(frozen=True)
+class Kind:
+    standbys: int = 0
+    victims: tuple[int, ...] = (0,)
+    """The usual ones, as distances from the ring's middle host."""
+    needs_links: bool = False
+    defaults: Mapping[str, Any] = field(default_factory=dict)
+    """For the command's options."""
+
+
 IN_A_RELOAD = ("lose-host-staging", "lose-host-placing", "lose-host-draining")
 """A host is lost in that phase of a reload."""
-LOSSES = ("lose-host", *IN_A_RELOAD)
-OF_GATEWAYS = ("kill-gateway", "lose-gateway")
-SCENARIOS = {
-    "lose-host-long": scenarios.LONG_CONTEXTS,
-    "lose-rack": scenarios.RACK,
-    "lose-second-host": scenarios.SECOND_HOST,
-    "lose-control-plane": scenarios.CONTROL_PLANE,
+KINDS = {
+    "reset": Kind(victims=(0, 1), needs_links=True),
+    **dict.fromkeys(("replace", "kill-stage", "kill-agent", "kill-host"), Kind()),
+    **dict.fromkeys(("lose-host", *IN_A_RELOAD), Kind(1)),
+    **dict.fromkeys(("hang-stage", "unkillable-stage", "slow-stage"), Kind(1)),
+    **dict.fromkeys((*sickness.LOST_PACKETS, "slow-link"), Kind(1, needs_links=True)),
+    "kill-gateway": Kind(defaults={"gateways": 2}),
+    "lose-gateway": Kind(needs_links=True, defaults={"gateways": 2}),
+    # A mirror takes minutes to fill.
+    "lose-host-long": Kind(1, defaults={"agents": 60, "rate": 0, "warm": 180}),
+    "lose-rack": Kind(2, (-1, 0)),
+    "lose-second-host": Kind(1, (-1, 1), defaults={"window": 145}),
+    "lose-control-plane": Kind(1, defaults={"window": 120}),
 }
-KINDS = (
-    "reset",
-    "replace",
-    "kill-stage",
-    "kill-agent",
-    "kill-host",
-    *LOSSES,
-    *SICKNESSES,
-    *OF_GATEWAYS,
-    *SCENARIOS,
-)
-STANDBYS = dict.fromkeys((*LOSSES, *SICKNESSES), 1)
-STANDBYS |= {kind: each.standbys for kind, each in SCENARIOS.items()}
-NEED_LINKS = ("reset", "lose-gateway", "slow-link", *sickness.LOST_PACKETS)
+REBOOT_S, BACK_FOR_S = 20, 30
 SLOWDOWN = 5
 REPLACE_LIMIT_S = 900
 RESTART_S = 1
@@ -72,17 +75,14 @@ def aim(
     hosts = rings[0].hosts
     middle = hosts.index(rings[0].stages[setup.shape.middle].host)
     known = [host for ring in rings for host in ring.hosts]
-    usual = [hosts[middle]]
-    if kind in SCENARIOS:
-        usual = [hosts[(middle + step) % len(hosts)] for step in SCENARIOS[kind].victims]
-    if kind in NEED_LINKS and not setup.links:
+    usual = [hosts[(middle + step) % len(hosts)] for step in KINDS[kind].victims]
+    if KINDS[kind].needs_links and not setup.links:
         raise RingserveError(f"--fault {kind} needs --link")
     gateways = [f"gw{number + 1}" for number in range(setup.gateways)]
-    if kind in OF_GATEWAYS:
+    if kind.endswith("gateway"):
         known, usual = gateways, gateways[:1]
     if kind == "reset":
         known += ["loader", *gateways]
-        usual.append(hosts[(middle + 1) % len(hosts)])
     victims = victims or usual
     if len(victims) != len(usual) or len(set(victims) & set(known)) != len(usual):
         raise RingserveError(f"--victim needs {len(usual)} of {', '.join(known)}")
@@ -112,10 +112,10 @@ def strike(cluster: LocalCluster, setup: Setup, fault: Fault, lasting: ExitStack
             cluster.restart(victim)
         case "kill-host":
             cluster.kill(victim, whole_host=True)
-        case kind if kind in LOSSES:
-            scenarios.lose(cluster, fault.victims)
-        case kind if kind in SCENARIOS:
-            SCENARIOS[kind].strike(cluster, fault.victims)
+        case "lose-second-host":
+            lose(cluster, fault.victims[1:])
+        case "lose-control-plane":
+            lose(cluster, [*control_plane.leaders(cluster), victim])
         case "slow-stage":
             lasting.enter_context(sickness.noted(cluster, victim, "slow"))
             slow_down(cluster, victim, SLOWDOWN)
@@ -125,9 +125,29 @@ def strike(cluster: LocalCluster, setup: Setup, fault: Fault, lasting: ExitStack
             number = cluster.role("agent").index(cluster.node(victim))
             speed = speed_of(number, setup.links.speeds) / SLOWDOWN
             shape(cluster.machines, [victim], (speed,))
+        case kind if kind in sickness.LOST_PACKETS:
+            lasting.enter_context(sickness.losing_packets(cluster, victim, kind))
         case _:
-            lasting.enter_context(sickness.losing_packets(cluster, victim, fault.kind))
+            lose(cluster, fault.victims)
     return {}
+
+
+def lose(cluster: LocalCluster, hosts: Sequence[Node | str]) -> None:
+    """Cut the hosts' power, so that nobody is told."""
+    for host in hosts:
+        if cluster.machines:
+            cluster.machines.unplug(cluster.node(host).name)
+    for host in hosts:
+        cluster.kill(host, whole_host=True)
+
+
+def reboot(cluster: LocalCluster, host: str) -> None:
+    lose(cluster, [host])
+    time.sleep(REBOOT_S)
+    if cluster.machines:
+        cluster.machines.plug_in(host)
+    cluster.restart(host)
+    time.sleep(BACK_FOR_S)
 
 
 def _unplug_gateway(cluster: LocalCluster, gateway: Node) -> None:

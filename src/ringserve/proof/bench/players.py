@@ -1,40 +1,38 @@
 """Runs a machine's client processes together, and shows their progress."""
 
 import multiprocessing
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from multiprocessing.connection import Connection, wait
 
 from ringserve.proof import history
-from ringserve.proof.bench.player import Part, Progress, play
+from ringserve.proof.bench.player import Progress
 from ringserve.proof.bench.progress import EVERY_S, say
 from ringserve.proof.bench.record import Load, Traffic
+from ringserve.proof.local import T
 from ringserve.system.errors import RingserveError
 
 
 @contextmanager
-def started(parts: Sequence[Part]) -> Iterator[list[Connection]]:
-    """Start a process for each part, and give their pipes once all are ready."""
+def started(
+    work: Callable[[T, Connection], None], parts: Iterable[T]
+) -> Iterator[list[Connection]]:
+    """Start a process for each part, and give their pipes."""
     context = multiprocessing.get_context("spawn")
     pipes = []
-    processes = []
-    try:
+    with ExitStack() as stack:
         for part in parts:
             near, far = context.Pipe()
-            process = context.Process(target=play, args=(part, far), daemon=True)
+            process = context.Process(target=work, args=(part, far), daemon=True)
             process.start()
             far.close()
             pipes.append(near)
-            processes.append(process)
-        for pipe in pipes:
-            pipe.recv()
-        yield pipes
-    except (EOFError, ConnectionError) as error:
-        raise RingserveError("a client process died, so the run is void") from error
-    finally:
-        for process in processes:
-            process.kill()
-            process.join()
+            stack.callback(process.join)
+            stack.callback(process.kill)
+        try:
+            yield pipes
+        except (EOFError, ConnectionError) as error:
+            raise RingserveError("a process of the benchmark died, so the run is void") from error
 
 
 def conduct(

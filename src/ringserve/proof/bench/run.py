@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from ringserve.proof.bench import cell, faults, hosts, players, scenes
 from ringserve.proof.bench.meter import MachineMeter, Meter
-from ringserve.proof.bench.player import Part
+from ringserve.proof.bench.player import Part, play
 from ringserve.proof.bench.progress import say
 from ringserve.proof.bench.record import Load, Record, Traffic
 from ringserve.proof.bench.shape import Shape
@@ -58,7 +58,6 @@ class Settings:
     idle_s: float
     check_idly: bool
     scenes: tuple[str, ...]
-    starved: bool
 
 
 class Run:
@@ -206,13 +205,14 @@ class Run:
         traffic = settings.traffic
         shards = settings.shard_count
         step = shards * settings.processes
-        resumes = bool(settings.fault and settings.fault.kind in faults.OF_GATEWAYS)
-        resumes |= bool(settings.scenes)
+        resumes = bool(settings.scenes or (settings.fault and "gateway" in settings.fault.kind))
         parts = [
             Part(traffic, target.urls, target.model, target.keys, first, step, spool, resumes)
             for first, spool in zip(range(settings.shard, step, shards), self._spools, strict=True)
         ]
-        with players.started(parts) as pipes:
+        with players.started(play, parts) as pipes:
+            for pipe in pipes:
+                pipe.recv()  # It is ready.
             self._start_at = settings.start_at or now() + 0.2
             if self._start_at < now():
                 raise RingserveError("--start-at had passed by the time the clients were ready")
@@ -281,8 +281,7 @@ class Run:
         setup, traffic, random = self._settings.setup, self._traffic, Random(self._traffic.seed)
         assert setup
         rings, names = setup.shape.rings, self._settings.scenes
-        strikes = [*scenes.strikes(names, traffic.warm_s, rings, setup.gateways, random)]
-        strikes += scenes.starvation(rings, traffic.end_s, random) if self._settings.starved else ()
+        strikes = scenes.strikes(names, traffic.warm_s, rings, setup.gateways, random)
         cell.perform(self._target, strikes, lambda at: self._wait_for(at - traffic.warm_s))
 
     def _reshape(self, at_s: float, speeds: hosts.Speeds) -> None:
@@ -329,8 +328,8 @@ class Run:
         elif not self._wait_for_staging(self._start_at + settings.traffic.end_s):
             raise RingserveError("the window ended before the standby was staged")
         self._wait_for(settings.event_s)
-        if (scenario := faults.SCENARIOS.get(fault.kind)) and scenario.lead_up:
-            scenario.lead_up(self._target.cluster, fault.victims)
+        if fault.kind == "lose-second-host":
+            faults.reboot(self._target.cluster, fault.victims[0])
         at = now() - self._start_at
         say(f"{fault.kind}: {' and '.join(fault.victims)}")
         self._lasting.enter_context(self._watcher.following(fault.victims[-1]))

@@ -8,7 +8,6 @@ import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from random import Random
-from statistics import NormalDist
 from typing import Literal, NamedTuple
 
 from ringserve.proof.bench.record import Crowd
@@ -19,8 +18,6 @@ HEAD, MIDDLE, ALL = (0,), (3,), tuple(range(6))
 WARM_S = 45
 WARM_UP = (Crowd(0, 15, 2), Crowd(15, 40, 1.4))
 """More conversations start at first, which fills a cell in 45 s in place of two minutes."""
-STOLEN = NormalDist(math.log(0.03), 1.1)
-"""The logarithm of the share of time that a starved ring loses, as measured on 84 rings."""
 
 
 @dataclass(frozen=True)
@@ -66,7 +63,7 @@ SCENES = {
     "ring-and-gateway": Scene(30, (Act("lose"), Act("lose-gateway", 2))),
     "sick": Scene(50, (Act("stop", share=0.2, stop_s=0.3, every_s=1),), settle_s=20),
     "slow": Scene(50, (Act("slow", share=0.2),), settle_s=20),
-    "overload": Scene(100, settle_s=40, times=2.1, retries=5),
+    "overload": Scene(100, settle_s=40, times=2.5, retries=5),
     "crowd": Scene(75, cause_ends_s=30, times=4.15, retries=5),
     "shortage": Scene(75, (_SHORTAGE,), cause_ends_s=30),
     "reload": Scene(150, (_RELOAD,)),
@@ -112,19 +109,10 @@ def strikes(
                 nodes = [r.hosts[n * len(r.hosts) // len(ALL)] for r in struck for n in act.hosts]
             end = at + min(act.at_s + act.for_s, scene.length_s)
             for node in dict.fromkeys(nodes):
-                yield from _repeated(act, node, at + act.at_s, end, random)
+                yield from repeated(act, node, at + act.at_s, end, random)
 
 
-def starvation(rings: Sequence[Ring], until_s: float, random: Random) -> Iterator[Strike]:
-    """Every host stops for 15 ms at a time. Most rings lose little time, and a few lose much."""
-    for number, ring in enumerate(rings):
-        share = min(0.5, math.exp(STOLEN.inv_cdf((number + 0.5) / len(rings))))
-        act = Act("stop", stop_s=0.015, every_s=0.015 / share)
-        for host in ring.hosts:
-            yield from _repeated(act, host, 0, until_s, random)
-
-
-def _repeated(act: Act, node: str, start: float, end: float, random: Random) -> Iterator[Strike]:
+def repeated(act: Act, node: str, start: float, end: float, random: Random) -> Iterator[Strike]:
     if math.isinf(act.every_s):
         yield Strike(start, act.kind, node, end - start)
     for number in range(int((end - start) / act.every_s)):

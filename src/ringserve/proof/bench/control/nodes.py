@@ -309,7 +309,7 @@ class LightNode:
             link.send(usage.Report(run, position, position, end, entries, collected))
 
 
-def main(folder: Path, seats: list[Seat], load_s: float, orders: Connection) -> None:
+def main(folder: Path, load_s: float, seats: list[Seat], orders: Connection) -> None:
     """Each order is answered with the `Tally`. One that is a `Traffic` also starts a new one."""
 
     async def run() -> None:

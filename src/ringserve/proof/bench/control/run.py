@@ -1,7 +1,6 @@
 """Takes the loaders through a start, rest, traffic, a reload, a pause and a change of leader."""
 
 import json
-import multiprocessing
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -12,7 +11,7 @@ from typing import Any
 
 from msgspec.structs import replace as changed
 
-from ringserve.proof.bench import shape
+from ringserve.proof.bench import players, shape
 from ringserve.proof.bench.control import nodes
 from ringserve.proof.bench.control.nodes import Seat, Tally
 from ringserve.proof.bench.control.traffic import REQUEST_S, ROWS, Traffic
@@ -102,16 +101,10 @@ class ControlRun:
         cluster.run("init", "--loaders", ",".join(addresses), *store)
         for number, address in enumerate(addresses):
             cluster.start("loader", f"loader{number or ''}", address, *store)
-        context = multiprocessing.get_context("spawn")
-        for number in range(settings.processes):
-            seats = [seat for ring in self._seats[number :: settings.processes] for seat in ring]
-            ours, theirs = context.Pipe()
-            arguments = cluster.folder, seats, settings.load_s, theirs
-            process = context.Process(target=nodes.main, args=arguments, daemon=True)
-            process.start()
-            theirs.close()
-            self._stack.callback(process.kill)
-            self._crowds.append(ours)
+        count = settings.processes
+        seats = ([seat for ring in self._seats[n::count] for seat in ring] for n in range(count))
+        work = partial(nodes.main, cluster.folder, settings.load_s)
+        self._crowds = self._stack.enter_context(players.started(work, seats))
         self._await_all()
 
     def _ask(self, order: Traffic | None = None) -> list[Tally]:
