@@ -251,7 +251,7 @@ class Cell:
 
         gateway = self.random.choice(self.gateways)
         gateway.open[client := next(self.order)] = request, then
-        ask = Ask(messages, max_tokens=turn.answer_tokens, stream=True)
+        ask = Ask(messages, max_tokens=turn.answer_tokens, stream=True, event_ids=True)
         gateway.tell("arrived", Arrival(client, "", ask, self.now))
 
 
