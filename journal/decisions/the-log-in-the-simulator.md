@@ -64,12 +64,14 @@ and the checker does not excuse it. Numbering every new term from the clock woul
 |---|---|---|---|
 | 7d8235ae | 708325282000 | 4,500 | 2 |
 | 7243163d | 290523839000 | 2,500 | 2 |
+| 3cc1ca6a | 947424523000 | 1,000 | 1 |
 
 | Seed | Cause | Outcome |
 |---|---|---|
 | 708325282350 | The simulator did not run a standby's handover of unloads | It does now, and a run is not settled until that is done. The seed passes, with two unloads handed over |
 | 708325283541 | [A backup halted again](../bugs/store/recovered-backup-halts-again.md) | Fixed |
 | 290523840254 | [Two loaders took turns for ever](../bugs/store/two-loaders-on-a-first-disk-take-turns.md) | Fixed |
+| 947424523917 | After two `forget`s only the loader and one node held the log. The mix put back the first and emptied the second, which is beyond the store's rule. The loader rightly waited for an operator | The mix pairs those faults only while three nodes hold the log |
 | 290523839742 | A stage that woke between two layers ran the next one after its lease had ended. Its output was held | Fixed: a stage checks its lease between layers |
 
 A profile of six runs showed no cheap way to make them quicker. The agents' invariants take 18% of the time, and no one function takes over 2% by itself.

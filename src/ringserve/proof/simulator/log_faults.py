@@ -177,7 +177,8 @@ class LogFaults(Faults):
         if len(cluster.loaders) == 1:
             store.pending.clear()
         cluster.note_lost_retirements()
-        if is_old and old is not store.first_image and self._world.seed % 2:
+        is_on_nodes = LOADER not in store.holders.named  # Or no other disk need have a commit.
+        if is_old and is_on_nodes and old is not store.first_image and self._world.seed % 2:
             self._strike(LOST_HOST, partial(self._empty_copy, *self._holders(1)))
         killed = self._kill_loader() if len(cluster.loaders) == 1 else None
         return killed or ("store", "store", lambda: None)
