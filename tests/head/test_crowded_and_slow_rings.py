@@ -84,3 +84,25 @@ def test_a_request_for_choices_is_refused_at_once_or_has_no_long_pause():
     ring.run(600)
     assert request.tokens or request.ended_at == request.arrived
     assert request.longest_gap < 10
+
+
+def test_a_cache_that_running_answers_will_fill_is_reported_as_the_bottleneck():
+    ring = Pipeline(4, cache_rows=4096)
+    requests = [ring.ask(300, 300, options={"ignore_eos": True}) for _ in range(14)]
+    ring.run(1)
+    report = ring.head.report(True, ring.now)
+    assert not all(each.tokens for each in requests) and report.cache_used < 0.6
+    assert report.capacity_used > 0.85 and report.bottleneck == ("cache", 0)
+
+
+def test_a_rings_reported_use_counts_the_other_generation_on_its_devices():
+    def use(*generations):
+        ring = ModelRing(Shape(layers=(8,) * 4, row_us=40))
+        ring.load(2)
+        ring.run(2)
+        for generation in generations:
+            offer(ring, 2, 15, 200, 20, generation=generation)
+        ring.run(15)
+        return ring.report(1).capacity_used
+
+    assert use(1, 2) == pytest.approx(use(1, 1), rel=0.1)

@@ -25,6 +25,7 @@ class Devices:
         """The sessions that get only the time and the room that those leave."""
         self.doors: dict[str, Door] = {}
         self.heads: dict[Tenants, Pace] = {}
+        self.tokens = Rate()
         self.prefilled = Rate()
         """The plain rows of clients' prompts."""
         self.first_tokens = Rate(LATE_MEMORY_S)

@@ -8,6 +8,7 @@ from ringserve.head.schedule.budget import MOST_USED, Use
 from ringserve.head.service import Service
 from ringserve.head.session import Priority
 from ringserve.protocol.sessions import RingReport
+from ringserve.rows import BLOCK_ROWS
 
 
 def with_load(report: RingReport, service: Service, row_bytes: int, now: float) -> RingReport:
@@ -18,14 +19,17 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
     waiting = sum(not session.attempt for session in queued)
     replays = [each for each in queued if each.priority is Priority.REPLAY]
     tokens_per_s = totals.tokens.per_s(now)
-    used = pace.budget.use(tokens_per_s, totals.prompt_rows.per_s(now))
+    devices = work.devices  # Other generations and models use them too.
+    used = pace.budget.use(devices.tokens.per_s(now), devices.prefilled.per_s(now) / weight)
     gap_s = service.limits.token_gap_s
     if work.queues.streams and gap_s < min(pace.lap_s, pace.budget.target_s):
         # That use is of a looser target, while the plan's own is missed already.
         used = Use(max(used.share, min(pace.lap_s / gap_s, MOST_USED)), used.bottleneck)
-    cache_used = work.cache.held / max(1, work.cache.most_quota, work.cache.held)
+    blocks = max(1, work.cache.most_quota, work.cache.held)
+    cache_used = work.cache.held / blocks
+    cache_needed = min(1, work.room.needed_rows() / BLOCK_ROWS / blocks)
     sessions_used = len(work.sessions) / service.limits.sessions
-    uses = used, Use(cache_used, ("cache", 0)), Use(sessions_used, ("sessions", 0))
+    uses = used, Use(cache_needed, ("cache", 0)), Use(sessions_used, ("sessions", 0))
     most_used = max(uses, key=attrgetter("share"))
     link_rows_s = enumerate(costs.links_row_s)
     return replace(

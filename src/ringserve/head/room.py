@@ -68,6 +68,12 @@ class Room:
         expected += self._others.blocks[tenant.name] * BLOCK_ROWS
         return bool(expected <= self._share_blocks(tenant) * BLOCK_ROWS)
 
+    def needed_rows(self) -> float:
+        """What the running answers hold, or will hold as they grow if that could fill the cache."""
+        return max(
+            self._cache.held * BLOCK_ROWS, self._may_fill() * self.forecast.running_peak_rows
+        )
+
     def weighted_blocks(self, tenant: Tenant, more: int = 0) -> float:
         held = tenant.blocks + self._others.blocks[tenant.name]
         return (held + more) / tenant.share.weight

@@ -377,6 +377,7 @@ class Service:
             rows = rows_of(flight.spans)
             self.totals.rows_done += rows
             self.totals.tokens.add(made, now)
+            work.devices.tokens.add(made, now)
             self.totals.prompt_rows.add(rows - made, now)
         return outgrown
 
