@@ -384,3 +384,15 @@ def test_an_overload_sheds_new_conversations_before_later_turns():
     assert sum(each.on_time for each in later) > 0.85 * len(later)
     assert len(refused(later)) < 0.05 * len(later)
     assert len(refused(new)) > len(new) / 2 and at_once(new)
+
+
+def test_trips_that_a_frozen_clock_times_at_nothing_stop_no_head():
+    ring = small()
+    pace = ring.head.work.pace
+    for _ in range(10_000):
+        pace.time_prefill(1, 0)
+    ring.run(1)
+    pace.time_gap(0, is_probe=True)
+    request = ring.ask(100, 2)
+    ring.run_dry()
+    assert request.good

@@ -147,7 +147,7 @@ class Admission:
         pace = self._work.pace
         spare_s = _length_s(new, limits) - pace.rows_for(new) / pace.prefill_rows_per_s
         longest_s = max(min(longest_s, limits.queue_s), min(spare_s, limits.longest_wait_s))
-        return self._work.room.will_fit(new, longest_s / pace.lap_s)
+        return self._work.room.will_fit(new, longest_s / max(pace.lap_s, 1e-6))
 
     def _has_seat(self, session: Session, limits: Limits) -> bool:
         tenant, tenants = session.tenant, self._work.tenants

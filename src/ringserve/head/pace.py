@@ -91,7 +91,7 @@ class Pace:
 
     def time_prefill(self, expected_s: float, transit_s: float) -> None:
         """`expected_s` is what the costs and the streams explain."""
-        ratio = min(transit_s / expected_s, 2 * self._slowness)
+        ratio = min(max(transit_s / expected_s, self._slowness / 2, 0.1), 2 * self._slowness)
         self._slowness += TRANSIT_GAIN * (ratio - self._slowness)
 
     def follow(self, costs: RingCosts, limits: Limits, context: float, weight: float) -> None:
