@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.host.health.slowness import Sample, Slowness
 from ringserve.host.health.watch import Watch
+from ringserve.loader.failover.sickness import Sample, Slowness
 from ringserve.protocol.fence import RingId
 from tests.health.scenes import FAULTS, HOSTS, RING
 from tests.loader.scenes import in_force

@@ -3,6 +3,8 @@
 A head's agent has the most work, so its rows are the first to stop.
 """
 
+from random import Random
+
 import pytest
 
 from ringserve.host.health.starvation import Starvation
@@ -200,3 +202,34 @@ def test_a_host_is_no_standby_until_its_disk_answers_again():
     world["h3"].disk_stalled_s = 0
     world.run(120)
     assert "h3" in spares(world)
+
+
+@pytest.mark.parametrize(("silent_s", "hosts"), [(100, HOSTS), (125, "h7 h2 h3 h4")])
+def test_a_standby_that_shares_the_shortage_takes_over_only_from_a_host_long_gone(silent_s, hosts):
+    world = loaded()
+    starve(world, f"{HOSTS} h7")
+    lose(world, "h1", silent_s)
+    assert in_force(world)[1] == hosts
+
+
+def test_a_starved_host_that_the_loader_still_hears_is_not_taken_over():
+    world = loaded()
+    starve(world, HOSTS)
+    world["h3"].stage_state = "hung"
+    world.run(60)
+    assert in_force(world) == UNMOVED
+    starve(world, HOSTS, False)
+    world.run(20)
+    assert in_force(world) == (1, "h1 h2 h7 h4"), "it has outlasted the shortage"
+
+
+@pytest.mark.parametrize("stall_s", [0.05, 0.2])
+@pytest.mark.parametrize("seed", range(3))
+def test_hosts_that_all_stall_for_9_percent_of_the_time_are_not_sick(stall_s, seed):
+    world, random = loaded(), Random(seed)
+    written = list(world.disk)
+    for _ in range(600):
+        for host in HOSTS.split():
+            world[host].stalled_s += stall_s * (random.random() < 0.09 * 0.5 / stall_s)
+        world.run(0.5)
+    assert world.disk == written

@@ -24,7 +24,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
-from ringserve.host.health.slowness import SAMPLE_S
+from ringserve.host.health.usual import SAMPLE_S
 from ringserve.idempotency.rules import Facts
 from ringserve.loader import commands
 from ringserve.loader.assigner import Assigner

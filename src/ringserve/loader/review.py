@@ -7,9 +7,9 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
-from ringserve.host.health.judge import Judge, Suspicion
-from ringserve.host.health.judge import cannot_start as cannot_start
 from ringserve.loader.deadlines import Deadlines
+from ringserve.loader.failover.judge import Judge, Suspicion
+from ringserve.loader.failover.judge import cannot_start as cannot_start
 from ringserve.loader.fleet import Fleet, Node, Question
 from ringserve.loader.journal.journal import Journal
 from ringserve.loader.journal.live import LiveRing, MoveBegan

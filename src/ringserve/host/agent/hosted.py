@@ -25,7 +25,7 @@ from ringserve.host.agent.pipeline import Pipeline, Shared
 from ringserve.host.agent.queue import StageQueue
 from ringserve.host.agent.slot import DeviceSlot
 from ringserve.host.agent.supervisor import Event, State, Supervisor
-from ringserve.host.health.slowness import Usual
+from ringserve.host.health.usual import Usual
 from ringserve.host.memory.device import Device, Usable
 from ringserve.host.memory.tiers import Holding, HostMemory, grant
 from ringserve.host.mirror.feed import Feeds, Standby

@@ -32,7 +32,7 @@ from ringserve.host.agent.instructions import (
     ResizeCache,
     StartStage,
 )
-from ringserve.host.health.slowness import Usual
+from ringserve.host.health.usual import Usual
 from ringserve.host.memory.device import Allocation, Device
 from ringserve.host.memory.tiers import Holding
 from ringserve.host.stage.messages import Done, Moved, NearlyDone, NotStarted, Ready, Resize, Trim

@@ -15,7 +15,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
-from ringserve.host.health.slowness import Usual
+from ringserve.host.health.usual import Usual
 from ringserve.protocol.health import RESTART_S, Intake, Neighbour, Pulse
 
 IDLE_PULSE_S = 1.0

@@ -17,9 +17,9 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from ringserve.host.health.judge import Suspicion
 from ringserve.host.health.links import Link, links
 from ringserve.loader.failover import recovered, suspects
+from ringserve.loader.failover.judge import Suspicion
 from ringserve.loader.failover.standbys import Standbys
 from ringserve.loader.fleet import Fleet, StandbyFailure
 from ringserve.loader.journal import records
@@ -31,8 +31,6 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.health import RESTART_S, Neighbour
 from ringserve.protocol.operator import Event
 
-SHAKEN_S = 10.0
-"""The least time that a suspect has to come back, if the ring's other hosts had trouble too."""
 UNLINKED_S = 10.0
 """A standby whose links have not come up after this long gives way to the next."""
 STARVED_UNLINKED_S = 40.0
@@ -119,18 +117,12 @@ def drained_target(review: Review, ring: LiveRing, hosts: tuple[str, ...]) -> st
     return f"{listed('host', drained)} must be undrained first, or {ring.id} would take no request"
 
 
-def patience_s(review: Review, live: LiveLoad, ring: LiveRing) -> float:
-    """For how long a host must be suspected before its stages move."""
-    judge = review.judges.get(ring.id.unplaced)
-    return max(live.load.plan.limits.lost_s, SHAKEN_S if judge and judge.shaken else 0)
-
-
 def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standbys) -> None:
     suspects.take_sides(review, live, ring, standbys.idle(ring))
     if standby := standbys.first(ring):
         suspects.narrow(review, live, ring, standby)
     _suspect_slow_returns(review, ring, standbys)
-    lost_s = patience_s(review, live, ring)
+    lost_s = live.load.plan.limits.lost_s
     missed = review.missed_hosts(ring)
     found = review.suspicions.get(ring.id, ())
     # A standby may be needed for a host that stops rows, so slow ones wait for their turn.
@@ -300,7 +292,7 @@ def fail(review: Review, ring: LiveRing, move: records.MoveBegan, why: str) -> N
 def _holds_up_a_standby(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standbys) -> str:
     """Why an operator's move must give way: the ring is down, and a standby would mend it."""
     missed = list(review.missed_hosts(ring)) if ring.state >= RingState.SERVING else []
-    lost_s = patience_s(review, live, ring)
+    lost_s = live.load.plan.limits.lost_s
     overdue = [seconds >= lost_s for seconds in _suspected_s(review, ring, missed).values()]
     chosen = standbys.choose(ring, missed)
     if not (chosen and all(overdue)) or chosen.items() <= ring.substitutions().items():
@@ -331,9 +323,7 @@ def _finish(
 def _moves_on(review: Review, live: LiveLoad, ring: LiveRing) -> bool:
     """Whether the next move needs the last one to end. A passing suspicion does not."""
     if ring.move and ring.move.automatic:
-        return review.deadlines("move", ring.move).passed(
-            "patience", patience_s(review, live, ring)
-        )
+        return review.deadlines("move", ring.move).passed("patience", live.load.plan.limits.lost_s)
     return ring.move is not None
 
 

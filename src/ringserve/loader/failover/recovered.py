@@ -15,8 +15,8 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from ringserve.host.health.judge import SLOW_LINK
 from ringserve.host.health.links import links
+from ringserve.loader.failover.judge import SLOW_LINK
 from ringserve.loader.fleet import Node
 from ringserve.loader.journal import records
 from ringserve.loader.journal.live import LiveLoad, LiveRing

@@ -21,9 +21,16 @@ from dataclasses import replace
 from functools import partial
 from statistics import median_low
 
-from ringserve.host.health.judge import KEEP_STOPPING, Evidence, Judge, Suspicion, excused
 from ringserve.host.health.links import Link, links
-from ringserve.host.health.stalls import AS_BAD
+from ringserve.loader.failover.judge import (
+    KEEP_STOPPING,
+    REPEAT_S,
+    Evidence,
+    Judge,
+    Suspicion,
+    excused,
+)
+from ringserve.loader.failover.sickness import STALL_FACTOR
 from ringserve.loader.fleet import Fleet
 from ringserve.loader.journal.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review, cannot_start, listed
@@ -77,13 +84,14 @@ def _excuse_heads(review: Review, rings: list[LiveRing]) -> None:
     lost_s: dict[str, float] = {}
     for ring in rings if any(review.suspicions.values()) else ():
         head = ring.ring.head
-        lost_s[head] = max(lost_s.get(head, 0), judges[ring.id].lately_lost_s(head))
+        lately_s = judges[ring.id].stalls.lost_s(frozenset([head]), review.now - REPEAT_S)
+        lost_s[head] = max(lost_s.get(head, 0), lately_s)
     usual_s = median_low(lost_s.values()) if len(lost_s) > 1 else 0
     for ring in rings:
         found, head = review.suspicions[ring.id], ring.ring.head
         for at, each in enumerate(found):
             is_stalling = (each.hosts, each.reason) == ((head,), KEEP_STOPPING)
-            if is_stalling and usual_s > AS_BAD * lost_s[head]:
+            if is_stalling and STALL_FACTOR * usual_s > lost_s[head]:
                 found[at] = excused(each, "as at the heads of most rings")
         judges[ring.id].futile = [each for each in found if each.futile]
         found[:] = (each for each in found if not each.futile)

@@ -1,35 +1,27 @@
 """Finds the hosts at which a ring's rows stop, or are held up. One `Judge` follows one ring.
 
-All evidence is about a host or about a link, and one rule reads it: **hosts are suspected only
-beside a sound one.** What afflicts every host is a fault that they share, which no move would mend.
-Bad links point to the hosts that several of them have in common, and a lone one to both of its
-ends. There are three kinds of evidence:
+**Hosts are suspected only beside sound ones,** since no move would mend a fault that all share.
 
-- **Rows stop.** A host is unheard by a neighbour, out of the loader's reach, or has a stuck stage.
-  Or its memory keeps damaging the rows that it sends, so that the next host's stage fails.
-  A process that has ended gets `RESTART_S` to come back first.
-- **Rows keep stopping**, though never for long enough to count by itself: see `stalls`.
-- **Rows are slow** at a stage or on a link: see `slowness`.
-
-Hosts that are themselves slow or starting are poor witnesses: all may be short of CPU time, or
-booting after a power cut. If most are, the ring is `shaken`, and a suspect gets more time.
-While most are starved (see `starvation`), only rows that stop for that long count at all.
-
-A head has the most work, so its rows stop first in any overload. If the head before it had the same
-trouble, that move did not help: this one gets more time, and stays if its rows only keep stopping.
+- Rows stop at a host that is unheard, has a stuck stage, or keeps damaging the rows that it sends.
+  A process that has ended gets `RESTART_S` to come back first. `sickness` finds milder faults.
+- Bad links point to the hosts that several of them have in common, and a lone one to both its ends.
+- A stop counts at once only if most other hosts are sound: not starved, slow or starting.
+- While most hosts are starved, only stops count, and only once a takeover seems likely to help.
+- A head has the most work, so it suffers first in any overload. Trouble that the head before it had
+  too, and has outlived, is the load's doing.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Container, Hashable, Iterator, Sequence
+from collections.abc import Collection, Container, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
 from ringserve.host.health.links import Link, links, row_links
-from ringserve.host.health.slowness import SAMPLE_S, Sample, Slowness
-from ringserve.host.health.stalls import Place, Stalls, Words
-from ringserve.protocol.control import StageStatus
-from ringserve.protocol.health import RESTART_S
+from ringserve.host.health.usual import SAMPLE_S
+from ringserve.loader.failover.sickness import Place, Sample, Slowness, Stalls
+from ringserve.protocol.control import SILENT_S, StageStatus
+from ringserve.protocol.health import RESTART_S, Neighbour
 from ringserve.protocol.plan.schema import Ring
 from ringserve.rows import PROBE_ROWS
 
@@ -45,17 +37,22 @@ SLOW_STAGE = 1.8
 SLOW_LINK = 2.5
 """How many times its usual cost is slow. A link's measure is the noisier of the two."""
 AS_GOOD_AS_STOPPED = 20
-"""Running answers are better computed again than finished this many times slower."""
+MOSTLY_STALLED = 0.3
+"""Running answers are better computed again than finished that slowly, or with such stalls."""
 SLOW_EXCESS_S = 0.008
 """A busy host can keep any stage waiting for a time slice or two."""
 CALM_S = 15.0
 """After a move, a replay or a cold cache strains every host, so none is called slow.
 A host that was starved has as long to catch up."""
-STARVED_STOP_S = 9.0
-"""Among starved hosts, rows may stop for this long before a standby is even asked to load."""
+DOUBT_S = 9.0
+"""Beside hosts that are not sound, a stop counts only after this long."""
+SHORTAGE_S = 120.0
+"""In a shortage they may stop for this long, if the host still lives or the standbys share it."""
 REPEAT_S = 60.0
 """Trouble at a new head this soon after trouble at the last one has the same cause."""
 KEEP_STOPPING = "rows keep stopping there"
+
+Words = Mapping[str, Mapping[str, Neighbour]]
 
 
 @dataclass(frozen=True)
@@ -107,21 +104,18 @@ class Judge:
     """It follows a ring through its moves, and is asked at every review."""
 
     def __init__(self) -> None:
-        self.shaken = False
-        """Most of the unsuspected hosts are in trouble too, or a move has just failed to help."""
         self.futile: list[Suspicion] = []
         """For `status`. Those of the last review that were kept from causing a move."""
+        self.stalls = Stalls()
         self._starved_at: dict[str, float] = {}
-        self._troubled_at: dict[str, float] = {}
-        self._stalling_at: dict[str, float] = {}
-        """When each head of the ring was last suspected, and when rows last kept stopping there."""
+        self._heads_trouble: dict[tuple[str, bool], float] = {}
+        """When each head of the ring last had a stop, or with False only stalls."""
         self._ring: Ring | None = None
         self._now = 0.0
         self._since: dict[Hashable, float] = {}
         self._before: dict[Hashable, float] = {}
         self._widest = (0.0, -math.inf)
         """The most hosts that were lately in trouble at once, and when."""
-        self._stalls = Stalls()
         self._damaged: dict[Link, tuple[int, list[float]]] = {}
         """Each sender's count of damaged batches, and when it had the last two."""
         self._stage_costs = Slowness[int](SLOW_STAGE, SLOW_EXCESS_S, of_links=False)
@@ -132,76 +126,67 @@ class Judge:
         """The hosts whose stages have lately been slow."""
 
     def suspicions(self, evidence: Evidence, now: float) -> list[Suspicion]:
-        self._now = now
-        self._before = self._since
-        self._since = {}
-        if not self._ring or self._ring.stages != evidence.ring.stages:
-            self._moved(evidence.ring)
+        self._now, self._before, self._since = now, self._since, {}
+        ring = evidence.ring
+        if not self._ring or self._ring.stages != ring.stages:
+            self._moved(ring)
+        self._starved_at |= dict.fromkeys(evidence.starved, now)
+        starved = set(filter(self.was_starved, self._starved_at))
         stops, stalling = self._stops(evidence)
-        self._stalls.observe(stalling, evidence.words, now)
-        stages = zip(evidence.ring.stage_hosts, evidence.stages, strict=False)
-        self._stalls.observe_stages({(at, s.index): s.stalled_s for at, s in stages if s}, now)
-        if is_starved := self._is_starved(evidence):
-            stops = [each for each in stops if self._outlasts_a_wait(each, evidence)]
-            self._stalls.forget()
-            self._forget_slowness()
-        elif now >= self._sampled_at + SAMPLE_S:
+        if len(starved) > max(1, len(ring.hosts) / 2):
+            self._forget_sickness()
+            is_shared = bool(ring.standby) and starved >= set(ring.standby) - set(ring.hosts)
+            return [each for each in stops if self._outlasts_shortage(each, evidence, is_shared)]
+        self.stalls.observe(stalling, _stalled_s(evidence), now)
+        if now >= self._sampled_at + SAMPLE_S:
             self._sampled_at = now
             self._slow = [*self._slow_stages(evidence), *self._slow_links(evidence)]
-        found = list(stops)
-        for other in (*self._stalled(evidence.ring), *self._slow):
-            if all(set(each.hosts).isdisjoint(other.hosts) for each in found):
-                found.append(other)
-        stops_again = self._stops_again(evidence, found)
-        self.shaken = stops_again or self._lacks_witnesses(evidence, found)
-        if is_starved:  # The other suspects have had their time already.
-            self.shaken = any(each.hosts[0] in evidence.hung_up for each in found)
-        return [self._unless_repeated(each, evidence.ring.head) for each in found]
-
-    def lately_lost_s(self, host: str) -> float:
-        return self._stalls.lately_lost_s(host, self._now)
+        named = {host for each in stops for host in each.hosts}
+        found = stops
+        if self._is_in_doubt(evidence, named):
+            found = [each for each in stops if self._lasted("stop", each.hosts) >= DOUBT_S]
+        for other in (*self._stalled(ring), *self._slow):
+            if named.isdisjoint(other.hosts):
+                named.update(other.hosts)
+                found.append(self._unless_repeated(other, ring.head))
+        return found
 
     def was_starved(self, host: str) -> bool:
         """Lately. It knows of the ring's standbys too."""
         return self._now < self._starved_at.get(host, -math.inf) + CALM_S
 
-    def _is_starved(self, evidence: Evidence) -> bool:
-        """Whether most of the ring's hosts lately were. One alone may be sick."""
-        self._starved_at |= dict.fromkeys(evidence.starved, self._now)
-        lately = set(filter(self.was_starved, self._starved_at))
-        hosts = evidence.ring.hosts
-        return len(lately) > 1 and 2 * len(lately.intersection(hosts)) > len(hosts)
+    def _outlasts_shortage(self, stop: Suspicion, evidence: Evidence, is_shared: bool) -> bool:
+        """A takeover helps if the host has hung up, or is silent and a standby is better off."""
+        host = stop.hosts[0]
+        lasted_s = self._lasted("stop", stop.hosts)
+        silent_s = 0 if host in evidence.in_contact else self._lasted("silent", host) + SILENT_S
+        is_lost = silent_s >= DOUBT_S and not is_shared
+        return host in evidence.hung_up or is_lost or lasted_s >= SHORTAGE_S
 
-    def _outlasts_a_wait(self, stop: Suspicion, evidence: Evidence) -> bool:
-        """Moves that begin at every wait for a processor would leave no standby for a real loss."""
-        lasted_s = self._lasted("starved", stop.hosts)
-        return lasted_s >= STARVED_STOP_S or stop.hosts[0] in evidence.hung_up
-
-    def _earlier_heads(self, times: dict[str, float], head: str) -> list[str]:
-        return [host for host, at in times.items() if host != head and self._now < at + REPEAT_S]
-
-    def _stops_again(self, evidence: Evidence, found: list[Suspicion]) -> bool:
-        """Whether the head alone is suspected, as was the last one, which has proved alive."""
+    def _is_in_doubt(self, evidence: Evidence, stopped: set[str]) -> bool:
         head = evidence.ring.head
-        if [each.hosts for each in found if each.stops] != [(head,)] or head in evidence.hung_up:
-            return False
-        self._troubled_at[head] = self._now
-        earlier = self._earlier_heads(self._troubled_at, head)
-        return any(host in evidence.in_contact for host in earlier)
-
-    def _unless_repeated(self, suspicion: Suspicion, head: str) -> Suspicion:
-        if (suspicion.hosts, suspicion.reason) != ((head,), KEEP_STOPPING):
-            return suspicion
-        earlier = self._earlier_heads(self._stalling_at, head)
-        self._stalling_at |= dict.fromkeys((*earlier, head), self._now)
-        return excused(suspicion, f"as they did at {earlier[0]}") if earlier else suspicion
-
-    def _lacks_witnesses(self, evidence: Evidence, found: list[Suspicion]) -> bool:
-        others = evidence.words.keys() - {host for each in found for host in each.hosts}
+        if stopped == {head} and head not in evidence.hung_up:
+            earlier = self._earlier_head(head, is_stop=True)
+            if earlier and earlier in evidence.in_contact:
+                return True
+        others = evidence.words.keys() - stopped
         stages = zip(evidence.ring.stage_hosts, evidence.stages, strict=False)
         # A stage that has started afresh has no cost until rows have gone round the whole ring.
         starting = {host for host, stage in stages if not (stage and stage.row_s)}
         return evidence.unseen or 2 * len(others & (starting | self._strained)) > len(others)
+
+    def _unless_repeated(self, suspicion: Suspicion, head: str) -> Suspicion:
+        is_stalling = (suspicion.hosts, suspicion.reason) == ((head,), KEEP_STOPPING)
+        if is_stalling and (earlier := self._earlier_head(head, is_stop=False)):
+            self._heads_trouble[earlier, False] = self._now  # It is one spell while it goes on.
+            return excused(suspicion, f"as they did at {earlier}")
+        return suspicion
+
+    def _earlier_head(self, head: str, is_stop: bool) -> str | None:
+        """Note this head's trouble, and name another that lately had the same."""
+        self._heads_trouble[head, is_stop] = self._now
+        lately = (key for key, at in self._heads_trouble.items() if self._now < at + REPEAT_S)
+        return next((host for host, kind in lately if host != head and kind == is_stop), None)
 
     def _moved(self, ring: Ring) -> None:
         if self._ring:
@@ -211,13 +196,12 @@ class Judge:
             ):
                 self._link_costs.succeed(old, new)
         self._ring = ring
-        self._stalls.keep(ring.hosts)
-        self._forget_slowness()
+        self._forget_sickness()
 
-    def _forget_slowness(self) -> None:
-        self._slow = []
-        self._stage_costs.start_again()
-        self._link_costs.start_again()
+    def _forget_sickness(self) -> None:
+        self.stalls, self._slow = Stalls(), []
+        self._stage_costs.slow_since.clear()
+        self._link_costs.slow_since.clear()
 
     def _lasted(self, *key: Hashable) -> float:
         return self._now - self._since.setdefault(key, self._before.get(key, self._now))
@@ -291,18 +275,16 @@ class Judge:
             self._widest = (extent, self._now)
         return extent == math.inf or 0 < extent < self._widest[0]
 
-    # Rows keep stopping
+    # Rows are held up
 
     def _stalled(self, ring: Ring) -> Iterator[Suspicion]:
-        places, mostly, stand_out = self._stalls.worst(self._now)
-        hosts = {host for host in ring.hosts if frozenset([host]) in places}
-        bad = [each for each in links(ring) if frozenset(each) in places and hosts.isdisjoint(each)]
+        shares = self.stalls.find(self._now)
+        hosts = {host for host in ring.hosts if frozenset([host]) in shares}
+        bad = [each for each in links(ring) if frozenset(each) in shares and hosts.isdisjoint(each)]
         found = [*((host,) for host in sorted(hosts)), *_cuts(bad, ())]
-        for ends in _if_few(found, ring) if stand_out or len(found) == 1 else ():
+        for ends in found if _are_few(found, ring) else ():
             reason = f"rows keep stopping {_between(ends)}" if len(ends) == 2 else KEEP_STOPPING
-            yield Suspicion(ends, reason, stops=mostly)
-
-    # Rows are slow
+            yield Suspicion(ends, reason, stops=max(shares.values()) >= MOSTLY_STALLED)
 
     def _slow_stages(self, evidence: Evidence) -> Iterator[Suspicion]:
         hosts = evidence.ring.stage_hosts
@@ -316,13 +298,11 @@ class Judge:
         slow = self._stage_costs.find(samples, self._now)
         # A ring that has stopped measures nothing, so its hosts stay as they last were.
         self._strained &= set(hosts) - {each.host for each in samples.values()}
-        self._strained |= self._stage_costs.lately_slow(samples, self._now)
-        # Suspects move all or none, so a mild case must not keep a far worse one from the standby.
-        worst = (index for index in slow if slow[index] * SLOW_STAGE > max(slow.values()))
-        slowest = {hosts[index]: index for index in sorted(worst, key=slow.__getitem__)}
-        for index in sorted(slowest.values()):
+        self._strained |= {hosts[index] for index in samples if self._stage_costs.was_slow(index)}
+        slowest = {hosts[index]: index for index in sorted(slow, key=slow.__getitem__)}
+        for host, index in slowest.items() if _are_few(slowest, evidence.ring) else ():
             reason = f"stage {index} takes {slow[index]:.1f} times as long as it did"
-            yield Suspicion((hosts[index],), reason, stops=slow[index] >= AS_GOOD_AS_STOPPED)
+            yield Suspicion((host,), reason, stops=slow[index] >= AS_GOOD_AS_STOPPED)
 
     def _slow_links(self, evidence: Evidence) -> Iterator[Suspicion]:
         samples = {}
@@ -332,13 +312,25 @@ class Judge:
                 past = word.usual_byte_s, word.usual_age_s
                 samples[start, end] = Sample(start, word.byte_s, word.busy, *past)
         slow = self._link_costs.find(samples, self._now)
-        if len(self._strained) > 1:  # Hosts that are short of CPU time send slowly too.
-            return
-        for ends in _if_few(_cuts(slow, ()), evidence.ring):
+        found = _cuts(slow, ())
+        # Hosts that are short of CPU time send slowly too.
+        for ends in found if _are_few(found, evidence.ring) and len(self._strained) < 2 else ():
             link = max((each for each in slow if set(ends) <= set(each)), key=slow.__getitem__)
             speed = f"{1 / samples[link].cost / 1e6:,.0f} MB/s"
             reason = f"rows are {slow[link]:.1f} times slower {_between(link)}, at {speed}"
             yield Suspicion(ends, reason, stops=slow[link] >= AS_GOOD_AS_STOPPED)
+
+
+def _stalled_s(evidence: Evidence) -> dict[tuple[Place, Hashable], float]:
+    """A ring of one host has no other to show that the work itself is not uneven."""
+    hosts, totals_s = evidence.ring.hosts, dict[tuple[Place, Hashable], float]()
+    for host, stage in zip(evidence.ring.stage_hosts, evidence.stages, strict=False):
+        if stage and len(hosts) > 1:
+            totals_s[frozenset([host]), stage.index] = stage.stalled_s
+    for sender, receiver in row_links(evidence.ring):
+        if word := evidence.words.get(receiver, {}).get(sender):
+            totals_s[frozenset((sender, receiver)), receiver] = word.stalled_s
+    return totals_s
 
 
 def _unheard_ends(link: Link, words: Words) -> list[str]:
@@ -360,9 +352,9 @@ def _cuts(bad: Collection[Link], unheard: Collection[str]) -> list[tuple[str, ..
     return [*((host,) for host in sorted(hosts)), *lone.values()]
 
 
-def _if_few(found: list[tuple[str, ...]], ring: Ring) -> list[tuple[str, ...]]:
+def _are_few(found: Collection[object], ring: Ring) -> bool:
     """What holds rows up on most hosts is taken for a shortage that all of them share."""
-    return found if len(found) <= max(1, len(ring.hosts) // 2) else []
+    return len(found) <= max(1, len(ring.hosts) // 2)
 
 
 def _between(link: Sequence[str]) -> str:
