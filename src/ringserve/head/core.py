@@ -35,7 +35,6 @@ from ringserve.protocol.ring import (
     Claim,
     Heartbeat,
     HeartbeatId,
-    Lane,
     Returned,
 )
 from ringserve.protocol.sessions import (
@@ -352,7 +351,7 @@ class Head:
             self._service.tick(served_s, now, in_flight=bool(epoch.in_flight))
             idle_s = SLOW_PROBE_S if epoch.work.pace.budget.costs.slow_stages else IDLE_PROBE_S
             if self._quiet_s > idle_s and not epoch.in_flight and not epoch.probes:
-                epoch.probes.append((Lane.DECODE, 1))
+                epoch.probes.append(1)
 
     # Sessions
 

@@ -22,13 +22,9 @@ from ringserve.protocol.ring import Batch, Lane
 from ringserve.protocol.sessions import HeadToGateway, Reading
 from ringserve.rows import ENTRY, MAX_BATCH_ROWS, PROBE_ROWS
 
-TIMING_PROBES = (
-    (Lane.DECODE, 1),
-    (Lane.PREFILL, 1),
-    (Lane.PREFILL, PROBE_ROWS),
-    (Lane.DECODE, PROBE_ROWS),
-)
-"""For new stages. They try both lanes, and let each stage time two sizes twice."""
+TIMING_PROBES = (1, 1, PROBE_ROWS, PROBE_ROWS)
+"""Their rows. A new stage times two sizes twice. All go in the decode lane, so that none can
+overtake the first, which opens the epoch, and together they take little more than one trip."""
 QUICK_PROBES = TIMING_PROBES[:1]
 TIMED_SCORES = 3
 _NOTHING = Size(0)
@@ -117,13 +113,10 @@ class Epoch:
 
     @property
     def has_probe_due(self) -> bool:
-        """The first goes alone, since a batch that overtook it would find no epoch open."""
-        away = self.flights[Lane.DECODE]
-        return bool(self.probes) and not (away and away[0].number == 0)
+        return bool(self.probes)
 
     def send_probe(self, now: float) -> list[NewBatch]:
-        lane, rows = self.probes.popleft()
-        return [self._send(lane, [], probe_table(rows), 0, now)]
+        return [self._send(Lane.DECODE, [], probe_table(self.probes.popleft()), 0, now)]
 
     def send(self, step: Step, epochs: Sequence["Epoch"], now: float) -> list[NewBatch]:
         """`epochs` are all that use the devices."""

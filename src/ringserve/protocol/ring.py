@@ -28,8 +28,8 @@ cannot deadlock."""
 LEAD_S = 0.003
 """How long before its rows a batch is handed on: enough to wake an agent and then a stage."""
 
-CALIBRATING_BATCHES = 2
-"""The first batches of each lane in an epoch are probes, by which a new stage is timed."""
+CALIBRATING_BATCHES = 4
+"""The first decode batches of an epoch are probes, by which a new stage is timed."""
 
 MAX_CLAIMS = 64
 """A head that drains tells of so many tenants."""
