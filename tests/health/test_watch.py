@@ -4,6 +4,7 @@ from itertools import count
 
 import pytest
 
+from ringserve.host.agent.instructions import ToLoader, WakeAt
 from ringserve.host.health.watch import Watch
 from ringserve.protocol.health import Intake, Pulse
 from tests.safeguards.rig import Follower
@@ -72,3 +73,20 @@ def test_a_host_that_gets_pulses_but_no_rows_withholds_heartbeats_until_rows_com
     assert not agent.heartbeat()
     agent.call("pulsed", "h1", Pulse(TICK_S), Intake(2))
     assert agent.heartbeat()
+
+
+@pytest.mark.parametrize(("late_s", "state"), [(0, "unheard"), (0.1, "heard")])
+def test_a_silent_neighbour_is_reported_between_ticks_unless_this_host_woke_late(late_s, state):
+    agent = Follower()
+    agent.tick()
+    agent.now += 0.1
+    agent.call("pulsed", "h1", Pulse(TICK_S), Intake(1))
+    pulsed_at, agent.now = agent.now, agent.now - 0.1
+    agent.tick()
+    assert not agent.take(WakeAt), "a neighbour that is on time costs no timer"
+    agent.tick()
+    [wake] = agent.take(WakeAt)
+    assert wake.time == pytest.approx(pulsed_at + 2 * TICK_S, abs=0.01)
+    agent.now = wake.time + late_s
+    agent.call("wake")
+    assert agent.take(ToLoader)[-1].status.neighbours[0].state == state

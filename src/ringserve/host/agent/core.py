@@ -28,7 +28,7 @@ from ringserve.host.agent.membership import Connection, Membership, Way, hosts_t
 from ringserve.host.agent.pipeline import Pipeline
 from ringserve.host.agent.supervisor import KILLED
 from ringserve.host.health.links import links, row_links
-from ringserve.host.health.watch import Watch
+from ringserve.host.health.watch import ON_TIME_S, Watch
 from ringserve.host.memory.device import Usable
 from ringserve.host.memory.tiers import HostMemory, held_bytes
 from ringserve.host.mirror.feed import Standby
@@ -302,6 +302,8 @@ class AgentCore:
             self._flush(pipeline, now, report)
             self._tell_written(pipeline.member)
         self._tick_watch(elapsed_s)
+        if (due_s := self._watch.due_s + ON_TIME_S / 4) < TICK_S:
+            self.out.append(do.WakeAt(now + due_s))
         # The loader's answer to a status confirms a head's rings, so it must outpace a lease.
         period_s = STATUS_S / 2 if any(member.head for member in self.members) else STATUS_S
         urgent = self._watch.has_news or self._watch.complains
@@ -320,6 +322,9 @@ class AgentCore:
         self._worked = False
 
     def wake(self, now: float) -> None:
+        self._watch.look(now - (self._ticked_at or now))
+        if self._watch.has_news:
+            self.send_status(now)
         for slot in self._host.slots.values():
             slot.wake(now)
         for pipeline in self.pipelines:
@@ -330,7 +335,7 @@ class AgentCore:
 
     def pulsed(self, host: str, pulse: Pulse, intake: Intake, now: float) -> bool:
         """True means that the link for rows from that host is stuck, and is to be dropped."""
-        stuck = self._watch.pulsed(host, pulse, intake)
+        stuck = self._watch.pulsed(host, pulse, intake, now - (self._ticked_at or now))
         if self._watch.has_news:
             self.send_status(now)
         return stuck

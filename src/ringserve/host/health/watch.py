@@ -1,7 +1,7 @@
 """What one host hears of its neighbours. It forms no opinion: the loader's `Judge` does that.
 
 - Neighbours send each other a full-size pulse, at every tick while they have work or doubts. A
-  neighbour is unheard once its pulse is two ticks late.
+  neighbour is unheard once its pulse is a tick late, which may be between two ticks.
 - A link for rows carries padding when it is idle, so something always arrives on it. If pulses come
   and rows do not, the neighbour is unheard too, and the link is made afresh. That alone mends a
   stuck sender, or one bad path through a network that has several.
@@ -11,6 +11,7 @@
 - Time is counted in ticks that came on time, so this host's own pause is held against nobody.
 """
 
+import math
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Literal
@@ -27,6 +28,7 @@ STUCK_ROWS_S = 1.5
 REDIAL_ROWS_S = 3.0
 """How often a link for rows that stays stuck is made afresh."""
 BUSY_MEMORY_S = 2.0
+ON_TIME_S = 0.02
 DOUBT_ROWS_S = 3600.0
 """For how long after a stage has failed its host doubts the rows that come."""
 
@@ -38,10 +40,8 @@ class _Peer:
     sends_rows: bool = False
     state: Literal["awaited", "heard", "unheard"] = "awaited"
     grace_s: float = FIRST_WORD_S
-    pulsed: bool = False
-    """Since the last tick."""
     due_s: float = -1
-    """How much longer its next pulse may take."""
+    """How long after the last tick its next pulse may come."""
     intake: Intake = field(default_factory=Intake)
     stalled_s: float = 0
     rows_quiet_s: float = 0
@@ -83,14 +83,14 @@ class Watch:
     def rows_are_stuck(self, host: str) -> bool:
         return host in self._peers and self._peers[host].rows_stuck
 
-    def pulsed(self, host: str, pulse: Pulse, intake: Intake) -> bool:
+    def pulsed(self, host: str, pulse: Pulse, intake: Intake, since_tick_s: float = 0) -> bool:
         """True means that its link for rows is to be dropped."""
         peer = self._peers.get(host)
         if peer is None:
             return False
-        peer.pulsed = True
         peer.doubts_rows = pulse.doubts_rows
-        peer.due_s = min(pulse.next_s, IDLE_PULSE_S) + self._tick_s / 2
+        peer.due_s = min(pulse.next_s, IDLE_PULSE_S) + self._tick_s
+        peer.due_s += min(since_tick_s, self._tick_s)
         if not peer.sends_rows or intake.records not in (0, peer.intake.records):
             peer.rows_quiet_s = 0
             peer.redial_at_s = STUCK_ROWS_S
@@ -140,6 +140,18 @@ class Watch:
         self._pulse_in_s = self._tick_s if self._alert_s > 0 else IDLE_PULSE_S
         return Pulse(self._pulse_in_s, self._doubt_rows_s > 0)
 
+    @property
+    def due_s(self) -> float:
+        """How long after the last tick a neighbour will be unheard, unless its pulse comes."""
+        dues = (peer.due_s for peer in self._peers.values() if peer.state == "heard")
+        return min(dues, default=math.inf)
+
+    def look(self, since_tick_s: float) -> None:
+        """Called at about `due_s`. If it is much later, this host has been paused itself."""
+        for peer in self._peers.values():
+            if peer.state == "heard" and 0 < since_tick_s - peer.due_s < ON_TIME_S:
+                self._say(peer, "unheard")
+
     def measured(self, elapsed_s: float, byte_s: Mapping[str, float]) -> None:
         for host, peer in self._peers.items():
             if cost := byte_s.get(host):
@@ -162,9 +174,7 @@ class Watch:
         )
 
     def _age(self, peer: _Peer, seconds: float) -> None:
-        if not peer.pulsed:
-            peer.due_s -= seconds
-        peer.pulsed = False
+        peer.due_s -= seconds
         if peer.due_s >= 0:
             peer.rows_quiet_s += seconds
         if peer.state == "awaited":
