@@ -69,10 +69,6 @@ class MovingRing(ModelRing):
         self._stage_free = self._devices[host]
         super()._run_step(host, order)
 
-    def _end_turn(self, turn, stop_at):
-        self._stage_free = self._devices[turn.host]
-        return super()._end_turn(turn, stop_at)
-
 
 def _both_ways(one, other):
     return [(one, other), (other, one)] if one != other else []

@@ -70,14 +70,15 @@ def test_a_notice_is_sent_once_and_not_before_its_time_unless_it_was_cancelled()
     with stage, agent:
         announcer = Announcer(stage.fileno())
         announcer.send_at(b"cancelled", clock.now())
-        announcer.cancel()
+        assert not announcer.cancel()
         thread = threading.Thread(target=announcer.run, daemon=True)
         thread.start()
         thread.join(0.02)
         announcer.send_at(b"due", at := clock.now() + 0.02)
         assert agent.recv(100) == b"due" and clock.now() >= at - 1e-6
+        assert announcer.cancel() and not announcer.cancel()
         with pytest.raises(ValueError, match="too long"):
-            announcer.send_at(bytes(65), at)
+            announcer.send_at(bytes(1025), at)
         announcer.close()
         thread.join(60)
         stage.close()

@@ -1,7 +1,9 @@
 """A prefill step pauses between layers for decode, and loses nothing by it."""
 
-import asyncio
+import math
 import time
+import types
+from collections import deque
 
 import numpy as np
 import pytest
@@ -20,8 +22,20 @@ from ringserve.host.agent.pool import Pool
 from ringserve.host.stage import weights
 from ringserve.host.stage.blocks import Blocks, cache_bytes
 from ringserve.host.stage.core import StageCore
-from ringserve.host.stage.messages import Done, Held, NearlyDone, NotStarted, Run
+from ringserve.host.stage.flags import Outcome
+from ringserve.host.stage.messages import (
+    Done,
+    Held,
+    NearlyDone,
+    NotStarted,
+    Ready,
+    Resize,
+    Resized,
+    Run,
+)
 from ringserve.host.stage.work import StepError
+from ringserve.proof.simulator.flags import Flags
+from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import Batch, Lane
 from ringserve.rows import HAS_SAMPLER, SAMPLE
 from tests.safeguards import rig
@@ -41,7 +55,7 @@ class Stage:
     """A whole model's step loop, with this as its I/O. A prompt of 300 rows has two batches."""
 
     now = staticmethod(time.monotonic)
-    cancel_announcement = staticmethod(lambda: None)
+    cancel_announcement = staticmethod(lambda: True)
 
     def __init__(self, folder, backend, settings=None, wrap=lambda layers: layers):
         backend = backend_named(backend)
@@ -54,9 +68,15 @@ class Stage:
         opened = backend.open_slice(*what, **memory, blocks=32, device="", settings=settings or {})
         self.layers, self.attachment = wrap(opened), self.pool.arena.attachment
         self.core = StageCore(RING, self.layers, weights.checker(packed), self.blocks, self)
-        self.recorded, self.said, self.announced, self.lease = [], [], [], np.inf
-        self.say, self.set_flag = self.said.append, lambda flag: None
-        self.is_set = lambda flag: True
+        self.recorded, self.said, self.said_later, self.flags, self.lease = [], [], [], [], np.inf
+        self.say, self.say_later = self.said.append, self.said_later.append
+        self.set_flag, self.announce = self.flags.append, lambda flag, at: None
+        self.orders, self.layers_run, self.after_layer = deque(), 0, lambda: None
+        self.stops = True
+        """Whether another generation wants the device after each layer."""
+        self._loop = self.core.serve().__await__()
+        next(self._loop)
+        self.said.clear()
         self.record = lambda table: self.recorded.extend(table["position"].tolist())
         features = backend.tokenizer(folder, pin).features
         sampler = features.sampler(Sampling(top_k=3, logprobs=2), 300, 0) if features else b""
@@ -78,22 +98,50 @@ class Stage:
     def batch(self, buffer, rows):
         return self.pool.arena.table(buffer, rows), self.pool.arena.rows(buffer, rows)
 
-    def announce(self, flag, at):
-        self.announced.append(at - self.now())
+    def has_order(self):
+        return bool(self.orders)
+
+    @types.coroutine
+    def next_step(self):
+        while not self.orders:
+            yield
+        return self.orders.popleft()
+
+    def stop_at(self, flag):
+        return 0 if self.stops and self.layers_run else math.inf
 
     async def wait_for_device(self, started, rows, slowdown):
         self.layers.wait(started, rows, slowdown)
+        if rows == 300:
+            self.layers_run += 1
+            self.after_layer()
+
+    async def hold_blocks(self, count):
+        pass
 
     async def sleep(self):
         self.lease = np.inf
 
     def run(self, **changes):
-        return asyncio.run(self.core.run(replace(self.prefill, **changes)))
+        self.layers_run = 0
+        self.orders.append(replace(self.prefill, **changes))
+        next(self._loop)
+        return self.said[-1]
 
-    def decode(self, position, epoch=1, table=None):
+    def decode_step(self, position, table=None, **fields):
         table = self.stream[position : position + 1] if table is None else table
         self.pool.write_table(self.third, 1, table.tobytes())
-        return self.run(batches=[(self.third, 1, 0)], flag=0, epoch=epoch).tokens
+        return {"batches": [(self.third, 1, 0)], "flag": 0} | fields
+
+    def decode(self, position, epoch=1, table=None):
+        return self.run(**self.decode_step(position, table, epoch=epoch)).tokens
+
+    def decode_after_a_layer(self, **fields):
+        def order():
+            self.after_layer = lambda: None
+            self.orders.append(replace(self.prefill, **self.decode_step(0, **fields)))
+
+        self.stops, self.after_layer = False, order
 
     def finish(self, done, between=lambda: None):
         while done.paused:
@@ -161,37 +209,108 @@ def test_rows_that_a_real_model_keeps_are_checked_across_a_pause(model):
         pytest.skip("the stand-in keeps no rows of its own")
     stage = Stage(*model)
     assert stage.run(stop=2).paused
-    np.asarray(stage.core._paused[0]._held)[3, 3] += 1
+    np.asarray(stage.core._paused[0].held)[3, 3] += 1
     with pytest.raises(DamagedError, match="paused"):
         stage.run(stop=2, resumes=True)
 
 
-def test_a_paused_step_resumes_and_ends_only_under_a_lease(model):
+def test_a_stage_pauses_and_resumes_by_itself_for_its_own_decode_steps(model):
+    def order():
+        step = stage.decode_step(stage.layers_run - 1)
+        stage.orders.append(replace(stage.prefill, **step))
+
+    whole, stage = Stage(*model), Stage(*model)
+    expected, stage.stops, stage.after_layer = whole.run(), False, order
+    stage.run(stop=2)
+    *decodes, done, last = stage.said
+    assert len(decodes) >= 3 and (done.tokens, done.is_background) == (expected.tokens, True)
+    assert [each.tokens for each in [*decodes, last]] == [
+        whole.decode(position) for position in range(len(decodes) + 1)
+    ]
+    assert stage.results == whole.results
+
+
+@pytest.mark.parametrize(
+    ("background", "decode", "passes"),
+    [({}, {}, True), ({}, {"rows_due_at": math.inf}, False), ({"starved_s": 0}, {}, False)],
+    ids=["due", "not yet due", "starved"],
+)
+def test_decode_passes_a_background_step_once_it_is_due(model, background, decode, passes):
     stage = Stage(*model)
+    stage.decode_after_a_layer(**decode)
+    stage.run(stop=2, **background)
+    assert [each.is_background for each in stage.said] == [not passes, passes]
+
+
+@pytest.mark.parametrize("stops", [False, True])
+def test_only_the_answer_of_a_step_that_was_passed_on_may_wait(model, stops):
+    stage = Stage(*model)
+    stage.decode_after_a_layer(flag=3, is_passed_on=stops)
+    stage.run(stop=2)
+    assert len(stage.said_later) == stops
+    stage.run(**stage.decode_step(1, flag=4, is_passed_on=True))
+    assert len(stage.said_later) == stops, "the device is idle, which the agent wants to hear"
+
+
+def test_a_background_step_is_handed_back_before_blocks_are_arranged(model):
+    stage = Stage(*model)
+    stage.stops, stage.after_layer = False, lambda: stage.orders.append(Resize(b""))
+    assert stage.run(stop=2) == Resized()
+    assert stage.said[0].paused and stage.flags == [1]
+
+
+def test_a_stage_that_holds_its_output_gives_up_the_device_and_the_steps_behind(model):
+    def lapse(table):
+        stage.lease = 0
+        stage.orders += replace(stage.prefill, stop=2, resumes=True), stage.prefill
+
+    stage = Stage(*model)
+    stage.decode_after_a_layer(flag=3)
+    stage.record = lapse
+    stage.run(stop=2)
+    paused, held, _, *refusals = stage.said
+    assert (paused.paused, held, refusals) == (True, Held(), [NotStarted(True), NotStarted()])
+    assert stage.flags == [1, 3, 1]
+
+
+def test_a_paused_step_resumes_only_under_a_lease(tmp_path):
+    write_model(tmp_path, 4, seed=1)
+    stage = Stage(tmp_path, "stand-in")
     assert stage.run(stop=2).paused
     stage.lease = 0
-    assert stage.run(stop=2, resumes=True) == NotStarted()
+    assert stage.run(stop=2, resumes=True) == NotStarted(is_background=True)
+
+
+@pytest.mark.parametrize("stop", [0, 2], ids=["starved", "background"])
+def test_no_further_layer_runs_once_the_lease_has_lapsed(model, stop):
+    stage = Stage(*model)
+    assert stage.run(stop=2).paused
+    stage.stops, stage.after_layer = False, lambda: setattr(stage, "lease", 0)
+    assert stage.run(stop=stop, resumes=True, flag=stop).paused and stage.layers_run == 1
+    stage.lease, stage.after_layer = np.inf, lambda: None
+    assert stage.run(stop=stop, resumes=True).tokens == Stage(*model).run().tokens
+
+
+def test_a_background_step_ends_only_under_a_lease(tmp_path):
+    write_model(tmp_path, 4, seed=1)
+    stage = Stage(tmp_path, "stand-in")
+    stage.stops, stage.record = False, lambda table: setattr(stage, "lease", 0)
+    assert stage.run(stop=2) == Done(0, [], paused=True, is_background=True)
     stage.lease = np.inf
-    leases = iter([np.inf, 0, 0])
-    stage.lease_until = lambda: next(leases, np.inf)
-    stage.is_set = lambda flag: False
-    assert stage.run(stop=2, resumes=True).paused, "no further layer may run"
-    assert stage.said == [Held()]
-    assert stage.run(stop=2, resumes=True) == NotStarted(), "it has lost the device meanwhile"
-    assert stage.run(stop=2, resumes=True).tokens == Stage(*model).run().tokens
+    assert stage.run(stop=2, resumes=True).tokens == Stage(tmp_path, "stand-in").run().tokens
+    assert not stage.layers_run
 
 
 def test_a_back_end_that_cannot_pause_runs_the_whole_step(model):
     stage = Stage(*model, wrap=PlugIn)
     assert stage.run(stop=2).tokens == Stage(*model).run().tokens
-    assert stage.announced[0] > 1, "it must not offer the device before it is nearly done"
 
 
 @pytest.mark.parametrize("stops", [False, True])
 def test_every_layer_of_the_stand_in_pays_its_whole_delay(tmp_path, stops):
     write_model(tmp_path, 4, seed=1)
     stage = Stage(tmp_path, "stand-in", {"batch_ms": 5, "row_us": 20, "attend_ns": 100})
-    stage.is_set = lambda flag: stops
+    stage.stops = stops
     done = stage.finish(stage.run(stop=2), lambda: stage.decode(0))
     assert done.seconds >= 4 * (5e-3 + 300 * 20e-6 + sum(range(300)) * 100e-9)
 
@@ -203,33 +322,54 @@ def agent():
     agent.stage.cost.fixed_s, agent.stage.cost.row_s = 0.05, 1e-5
     agent.prefill = agent.arrive(0, lane=Lane.PREFILL)
     [step] = agent.take(do.RunStep)
-    assert step.may_pause
-    agent.say(NearlyDone(7))
+    assert step.background
     return agent
 
 
-def test_decode_pauses_prefill_which_resumes_before_any_later_prefill(agent):
+PAUSED, FINISHED = (Done(0.01, [[]], paused=each, is_background=True) for each in (True, False))
+
+
+def test_a_background_step_stays_with_its_stage_through_that_stages_decode_steps(agent):
     agent.arrive(1, lane=Lane.PREFILL)
     assert not agent.take(do.RunStep)
-    decode = agent.arrive(1)
-    assert agent.take(do.PauseStep) == [do.PauseStep(RING, 1)]
-    assert [step.buffers for step in agent.take(do.RunStep)] == [[decode]]
-    agent.say(Done(0.01, [], paused=True))
-    agent.finish()
-    assert agent.sent == [decode]
+    for number in (1, 2):
+        decode = agent.arrive(number)
+        [step] = agent.take(do.RunStep)
+        assert (step.buffers, step.stops, step.is_passed_on) == ([decode], None, True)
+        agent.say(NearlyDone(number))
+        assert agent.sent[-1] is decode
+        agent.finish()
+    assert not agent.take(do.RunStep)
+    agent.say(FINISHED)
+    assert agent.sent[-1] is agent.prefill
+
+
+@pytest.mark.parametrize("answer", [PAUSED, NotStarted(True)], ids=["paused", "not started"])
+def test_a_step_that_was_handed_back_goes_before_any_later_prefill(agent, answer):
+    agent.arrive(1, lane=Lane.PREFILL)
+    for said in (answer, NotStarted(True)):
+        agent.say(said)
+        [step] = agent.take(do.RunStep)
+        assert (step.buffers, step.resumes) == ([agent.prefill], answer is PAUSED)
+
+
+def test_another_generations_decode_step_waits_for_the_background_step_to_leave(agent):
+    newer = RingId(8, 99, "east")
+    agent.assign(RING, newer, sequence=2)
+    agent.call("stage_said", newer, 1, Ready())
+    agent.core._pipeline(newer).member.lease.until = math.inf
+    flags, background = Flags(), agent.stage.background.background
+    background.stop, background.left = flags.new(), flags.new()
+    agent.arrive(0, ring=newer, probe=True)
     [step] = agent.take(do.RunStep)
-    assert (step.buffers, step.resumes) == ([agent.prefill], True)
-    agent.say(NotStarted())
-    [step] = agent.take(do.RunStep)
-    assert (step.buffers, step.resumes) == ([agent.prefill], True)
-    agent.finish()
-    assert agent.sent == [decode, agent.prefill]
+    assert step.for_stage(flags, 0).after == [background.left]
+    assert flags.peek(background.stop) is Outcome.SET
 
 
 @pytest.mark.parametrize("lost_first", [False, True])
 def test_a_paused_step_ends_with_its_epoch(agent, lost_first):
     agent.arrive(1)
-    events = [lambda: agent.say(Done(0.01, [], paused=True)), lambda: agent.arrive(5)]
+    events = [lambda: agent.say(PAUSED), lambda: agent.arrive(5)]
     for event in reversed(events) if lost_first else events:
         event()
     agent.finish()
@@ -237,16 +377,29 @@ def test_a_paused_step_ends_with_its_epoch(agent, lost_first):
     assert not any(step.resumes for step in agent.take(do.RunStep))
 
 
+def test_a_stage_that_hangs_in_a_background_step_is_killed_and_frees_its_rows(agent):
+    for _ in range(200):
+        agent.renew()
+        agent.tick()
+        if agent.stage.overdue_s:
+            break
+    for _ in range(200):
+        agent.tick()
+    assert agent.take(do.KillStage)
+    agent.call("stage_exited", RING, 1)
+    assert agent.prefill.released
+
+
 def test_decode_that_never_lets_up_does_not_starve_prefill(agent):
     agent.arrive(1)
-    agent.say(Done(0.01, [], paused=True))
+    agent.say(PAUSED)
     for number in range(2, 10):
         agent.now += 0.1
         agent.arrive(number)
         agent.finish()
         if (step := agent.take(do.RunStep)[-1]).resumes:
             break
-    assert (step.resumes, step.may_pause) == (True, False)
+    assert (step.resumes, step.background) == (True, None)
     assert number > 5
 
 
@@ -254,6 +407,6 @@ def test_prefill_steps_that_have_caught_up_are_joined_up_to_the_heads_size(agent
     for number in (1, 2, 3):
         batch = Batch(RING, EPOCH, Lane.PREFILL, number, 100, stage=1, step_rows=250)
         agent.call("batch_arrived", "h1", Buffer(batch, 10 + number))
-    agent.finish()
+    agent.say(FINISHED)
     [step] = agent.take(do.RunStep)
     assert [buffer.batch.number for buffer in step.buffers] == [1, 2]

@@ -22,7 +22,16 @@ from ringserve.host.agent import instructions as do
 from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.core import TICK_S, AgentCore
 from ringserve.host.agent.link import Transmit
-from ringserve.host.stage.messages import Done, Moved, NearlyDone, Ready, Resized, TierSize
+from ringserve.host.stage.core import LAYER_SHARE
+from ringserve.host.stage.messages import (
+    Done,
+    Moved,
+    NearlyDone,
+    NotStarted,
+    Ready,
+    Resized,
+    TierSize,
+)
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.health import Pulse
@@ -114,19 +123,20 @@ class Request:
 
 @dataclass(eq=False)
 class Turn:
-    """A step on the device, until it ends or pauses."""
+    """A background step in its stage. Its layers are counted only when that matters."""
 
     host: str
     order: do.RunStep
     done: Done
-    """Its answer, with the seconds of its earlier turns."""
+    """Its answer, with the seconds that it has run."""
     layers_s: list
     """The layers that it has left."""
-    times: list
-    """When it starts, and when each of those layers ends."""
-    flag: int
-    later: list = field(default_factory=list)
-    """Orders that wait behind it."""
+    free: dict
+    """When its stage and its device are next free."""
+    ran_at: float
+    has_run: bool = False
+    forecast: int = 0
+    """Counts the forecasts of its end."""
 
 
 class ModelRing:
@@ -311,17 +321,8 @@ class ModelRing:
         core = self.cores[host]
         orders = core.out[:]
         core.out.clear()
-        while orders:
-            match order := orders.pop(0):
-                case do.PauseStep(ring, index):
-                    if turn := self._turns.get((host, ring, index)):
-                        orders[:0] = self._end_turn(turn, self.now)
-                case do.MoveBlocks() | do.ResizeCache() if (
-                    host,
-                    order.ring,
-                    order.index,
-                ) in self._turns:
-                    self._turns[host, order.ring, order.index].later.append(order)
+        for order in orders:
+            match order:
                 case do.Free() | do.ToPeer(_, Pulse()):
                     pass
                 case Transmit():
@@ -349,13 +350,16 @@ class ModelRing:
                     ready = Ready(lacks=order.lacks, tier=tier)
                     self.after(0, self._call, host, "stage_said", ring, order.index, ready)
                 case do.KillStage(ring, index):
+                    self._turns.pop((host, ring, index), None)
                     self._call_at(self.now, (ring, index), host, "stage_exited", ring, index)
                 case do.MoveBlocks(ring, index, move):
+                    self._hand_back(self._turns.get((host, ring, index)), self.now)
                     done_at = max(self.now, self._stage_free[ring, index]) + MOVE_S
                     self._stage_free[ring, index] = done_at
                     moved = self._move(self._spilled[ring, index], move)
                     self._call_at(done_at, (ring, index), host, "stage_said", ring, index, moved)
                 case do.ResizeCache(ring, index):
+                    self._hand_back(self._turns.get((host, ring, index)), self.now)
                     done_at = max(self.now, self._stage_free[ring, index]) + RESIZE_S
                     self._stage_free[ring, index] = done_at
                     self._call_at(
@@ -379,64 +383,106 @@ class ModelRing:
         for batch in batches:
             samples = 0
             if last:
-                table = self._tables.pop((batch.ring, batch.lane, batch.number))
-                samples = np.count_nonzero(table["flags"] & SAMPLE)
-                sampling_s += int(np.count_nonzero(table["flags"] & SCORE)) * shape.score_us / 1e6
-                if shape.check_order and not table["flags"][0] & PROBE:
-                    for session, position in table[["session", "position"]].tolist():
-                        assert self._position.get(session, position) == position, "a row overtook"
-                        self._position[session] = position + 1
+                flags = self._tables[batch.ring, batch.lane, batch.number]["flags"]
+                samples = np.count_nonzero(flags & SAMPLE)
+                sampling_s += int(np.count_nonzero(flags & SCORE)) * shape.score_us / 1e6
             tokens.append([(0, self.piece, False)] * samples)
-        if last:
-            self.rows_run += rows
-            self.steps[batches[0].lane] += 1
         seconds = shape.layers[index] * layer_s * self.slowdown[index] + self._jitter_s() / 2
         seconds += sampling_s + self.stalls.pop(index, 0)
         return Done(0, tokens, sampling_s=sampling_s), seconds
 
+    def _count(self, order):
+        """A step is sure to run to its end."""
+        if order.index < len(self.shape.layers) - 1:
+            return
+        self.steps[order.buffers[0].batch.lane] += 1
+        for batch in (buffer.batch for buffer in order.buffers):
+            self.rows_run += batch.rows
+            table = self._tables.pop((batch.ring, batch.lane, batch.number))
+            if self.shape.check_order and not table["flags"][0] & PROBE:
+                for session, position in table[["session", "position"]].tolist():
+                    assert self._position.get(session, position) == position, "a row overtook"
+                    self._position[session] = position + 1
+
     def _run_step(self, host, order):
-        """The end of each layer at which a step can pause needs the host to be awake."""
-        shape, stage = self.shape, (order.ring, order.index)
+        """The end of each layer of a background step needs the host to be awake."""
+        shape, stage, free = self.shape, (order.ring, order.index), self._stage_free
         if order.resumes:
             done, layers_s = self._unfinished.pop((order.buffers[0].batch.ring, order.index))
         else:
             done, seconds = self._work(order)
             layers_s = [seconds / shape.layers[order.index]] * shape.layers[order.index]
-        layers_s = layers_s if order.may_pause else [sum(layers_s)]
+        seen_at = self._awake(host, self.now + self._wake_s())
+        if order.background:
+            free[stage] = max(free[stage], seen_at)
+            turn = self._turns[host, *stage] = Turn(host, order, done, layers_s, free, free[stage])
+            self._forecast_end(turn)
+            return
+        due_at = order.rows_due_at and order.rows_due_at - self._skew[host]
+        waits = [self._opens[flag] for flag in order.after]
+        for other in list(self._turns.values()) if order.stops else ():
+            if other.order.background is order.stops:
+                self._hand_back(other, self.now, due_at)
+        if order.stops:
+            waits.append(free[order.index])
+        if turn := self._turns.get((host, *stage)):
+            is_starved = max(seen_at, free[stage]) > turn.ran_at + turn.order.starved_s
+            self._run_layers(turn, seen_at, math.inf if is_starved else due_at)
+        self._count(order)
         flag_s = min(shape.flag_ms, shape.handover_ms) / 1000
-        waits = self._stage_free[stage], *(self._opens[flag] for flag in order.after)
-        times = [self._awake(host, max(self.now + self._wake_s(), max(waits) + flag_s))]
-        assert times[0] >= self._stage_free[order.index], "two generations ran at once"
-        for layer_s in layers_s:
-            times.append(self._awake(host, times[-1] + layer_s))
-        turn = Turn(host, order, done, layers_s, times, self._flag(times[-1]))
-        if order.may_pause or 0 < order.notice_s < layers_s[0]:
-            at = times[0] + order.notice_s * (not order.may_pause) + self._wake_s()
-            self._call_at(at, stage, host, "stage_said", *stage, NearlyDone(turn.flag))
-        if order.may_pause:
-            self._turns[host, *stage] = turn
-            self.after(times[-1] - self.now, self._turn_is_over, turn)
-        else:
-            self._end_turn(turn, math.inf)
+        start = self._awake(host, max(seen_at, max([free[stage], *waits]) + flag_s))
+        assert start >= free[order.index], "two generations ran at once"
+        end = free[stage] = free[order.index] = self._awake(host, start + sum(layers_s))
+        if 0 < order.notice_s < sum(layers_s):
+            at = start + order.notice_s + self._wake_s()
+            self._call_at(at, stage, host, "stage_said", *stage, NearlyDone(self._flag(end)))
+        done = msgspec.structs.replace(done, seconds=done.seconds + end - start)
+        self._call_at(end + self._wake_s(), stage, host, "stage_said", *stage, done)
+        if turn and turn.layers_s:
+            self._forecast_end(turn)
 
-    def _turn_is_over(self, turn):
-        if self._turns.get((turn.host, turn.order.ring, turn.order.index)) is turn:
-            self.cores[turn.host].out += self._end_turn(turn, math.inf)
-            self._carry_out(turn.host)
+    def _run_layers(self, turn, until, due_at=0):
+        """Those that begin before `until`, or fit before `due_at`. The last answers the step."""
+        stage = turn.order.ring, turn.order.index
+        while turn.layers_s:
+            start, layer_s = turn.free[stage], turn.layers_s[0]
+            if start >= until and start + (LAYER_SHARE * layer_s if turn.has_run else 1) > due_at:
+                return
+            end = self._awake(turn.host, start + turn.layers_s.pop(0))
+            turn.free[stage] = turn.free[stage[1]] = turn.ran_at = end
+            turn.done = msgspec.structs.replace(turn.done, seconds=turn.done.seconds + end - start)
+            turn.has_run = True
+        self._count(turn.order)
+        self._answer(turn, turn.done)
 
-    def _end_turn(self, turn, stop_at):
-        order, done = turn.order, turn.done
-        stage = order.ring, order.index
-        self._turns.pop((turn.host, *stage), None)
-        ran = min(max(1, bisect.bisect(turn.times, stop_at)), len(turn.layers_s))
-        end = self._opens[turn.flag] = turn.times[ran]
-        self._stage_free[stage] = self._stage_free[order.index] = end
-        done = msgspec.structs.replace(done, seconds=done.seconds + end - turn.times[0])
-        if left := turn.layers_s[ran:]:
-            self._unfinished[order.buffers[0].batch.ring, order.index] = done, left
-            done = Done(done.seconds, [], paused=True)
-        self._call_at(end + self._wake_s(), stage, turn.host, "stage_said", *stage, done)
-        return turn.later
+    def _forecast_end(self, turn):
+        def look(forecast):
+            stage = turn.order.ring, turn.order.index
+            if forecast == turn.forecast and self._turns.get((turn.host, *stage)) is turn:
+                self._run_layers(turn, self.now + 1e-9)
+                if turn.layers_s:
+                    self._forecast_end(turn)
+
+        turn.forecast += 1
+        last_begins = turn.free[turn.order.ring, turn.order.index] + sum(turn.layers_s[:-1])
+        self.after(last_begins - self.now, look, turn.forecast)
+
+    def _hand_back(self, turn, until, due_at=0):
+        if turn:
+            self._run_layers(turn, until, due_at)
+        if turn and turn.layers_s:
+            order = turn.order
+            if turn.has_run or order.resumes:
+                key = order.buffers[0].batch.ring, order.index
+                self._unfinished[key] = turn.done, turn.layers_s
+            self._answer(turn, Done(0, [], paused=True) if turn.has_run else NotStarted())
+
+    def _answer(self, turn, answer):
+        stage = turn.order.ring, turn.order.index
+        del self._turns[turn.host, *stage]
+        at = max(self.now, turn.free[stage]) + self._wake_s()
+        answer = msgspec.structs.replace(answer, is_background=True)
+        self._call_at(at, stage, turn.host, "stage_said", *stage, answer)
 
     def _flag(self, set_at):
         self._opens[flag := len(self._opens) + 1] = set_at

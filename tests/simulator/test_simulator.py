@@ -77,6 +77,8 @@ MUST_BE_REACHED = [
     "output held for want of a lease",
     "step announced",
     "step resumed",
+    "step beside a background step",
+    "answer said later",
     "results recorded by a second host",
     "batch not started at an unset flag",
     "epoch closed",

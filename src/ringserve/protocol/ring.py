@@ -87,6 +87,8 @@ class Batch(Struct, frozen=True, array_like=True):
     """The part of the last batch's `context` that this one's repeats, if they run in one step."""
     step_rows: float = 0
     """A stage joins prefill steps that have caught up with each other, up to so many plain rows."""
+    due_s: float = 0
+    """If it is handed on before its rows are whole, about how long before."""
 
     @property
     def opens_epoch(self) -> bool:

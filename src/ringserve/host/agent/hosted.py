@@ -176,6 +176,8 @@ class HostedRing:
         stage.exited(now)
         self._host.out.append(Log(stage.ring_id, f"a stage ended: {stage.error}", index))
         self._lose_stage(index, "ended", now)
+        if stage.background:
+            self.buffers.release(*stage.end_background().buffers)
         while stage.steps:
             step = stage.steps.popleft()
             if step.flag:
@@ -274,7 +276,7 @@ class HostedRing:
             for stage in stages:
                 stage.memory.down_s = 0
         linked = pipeline.member.connections <= self._host.connections_up
-        steps = (step for stage in stages for step in stage.steps)
+        steps = (step for stage in stages for step in stage.all_steps)
         busy = any(step.owner is pipeline for step in steps) or any(each.waiting for each in queues)
         costs = b"".join(self._cost(pipeline, stage).pack() for stage in stages)
         return replace(
@@ -350,7 +352,8 @@ class HostedRing:
         for index, stage in self.stages.items():
             stage.check_invariants()
             owned += (each for queue in self._queues(index) for each in queue.waiting)
-            owned += (each for step in stage.steps if not step.passed_on for each in step.buffers)
+            steps = (step for step in stage.all_steps if not step.passed_on)
+            owned += (each for step in steps for each in step.buffers)
         for pipeline in self.pipelines.values():
             pipeline.check_invariants()
         held = self.buffers.held

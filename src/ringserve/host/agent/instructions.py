@@ -3,7 +3,8 @@
 Stage processes, shared memory and usage outlive a placement, so their `ring` is without one.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
+from typing import Protocol
 
 from msgspec import Struct
 
@@ -115,6 +116,19 @@ class Free(Struct):
     buffer: Buffer
 
 
+class Flags(Protocol):
+    def new(self) -> int: ...
+    def expect(self, flag: int, at: float, /) -> None: ...
+    def set(self, flag: int, /) -> None: ...
+
+
+class BackgroundFlags(Struct):
+    """A background step's `Run.stop` and `Run.flag`. `RunStep.for_stage` fills them in."""
+
+    stop: int = 0
+    left: int = 0
+
+
 class RunStep(Struct):
     ring: RingId
     index: int
@@ -124,32 +138,45 @@ class RunStep(Struct):
     """The ready flags that the stage must wait for."""
     notice_s: float
     """How far into the step the stage is to say `NearlyDone`, or 0 for never."""
-    may_pause: bool = False
+    background: BackgroundFlags | None = None
+    stops: BackgroundFlags | None = None
+    """Another generation's background step, which must leave the device first."""
     resumes: bool = False
+    starved_s: float = 0
+    rows_due_at: float = 0
+    is_passed_on: bool = False
+    tells_idle: bool = True
+    """`Run` describes these five."""
 
-    def for_stage(self, new_flag: Callable[[], int]) -> Run:
+    def for_stage(self, flags: Flags, now: float) -> Run:
         first = self.buffers[0].batch
         batches = [(b.index, b.batch.rows, b.batch.attachment_bytes) for b in self.buffers]
-        flag = new_flag() if self.notice_s else 0
+        after, stop = self.after, 0
+        flag = flags.new() if self.notice_s or self.background else 0
+        if self.background:
+            self.background.stop = stop = flags.new()
+            self.background.left = flag
+        if self.stops:
+            flags.expect(self.stops.stop, self.rows_due_at)
+            flags.set(self.stops.stop)
+            after = [*after, self.stops.left]
         return Run(
             first.ring,
             first.epoch,
             batches,
             self.slowdown,
-            self.after,
+            after,
             flag,
             self.notice_s,
+            sent_at=now,
             is_first=self.index == 0,
-            stop=new_flag() if self.may_pause else 0,
+            stop=stop,
             resumes=self.resumes,
+            starved_s=self.starved_s,
+            rows_due_at=self.rows_due_at,
+            is_passed_on=self.is_passed_on,
+            tells_idle=self.tells_idle,
         )
-
-
-class PauseStep(Struct):
-    """Set the `stop` flag of the last step that this stage was given and that may pause."""
-
-    ring: RingId
-    index: int
 
 
 class VoidFlag(Struct):
@@ -195,7 +222,6 @@ Instruction = (
     | Fill
     | Free
     | RunStep
-    | PauseStep
     | VoidFlag
     | RecordReturned
     | WakeAt

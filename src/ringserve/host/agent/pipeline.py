@@ -20,7 +20,7 @@ from ringserve.host.agent.slot import DeviceSlot
 from ringserve.host.agent.supervisor import Event, Step, Supervisor
 from ringserve.host.agent.transfers import Transfers
 from ringserve.host.stage.messages import Done, NearlyDone, NotStarted
-from ringserve.protocol.ring import Alarm, Batch, Claim, HeartbeatId, Lane, Returned
+from ringserve.protocol.ring import LEAD_S, Alarm, Batch, Claim, HeartbeatId, Lane, Returned
 from ringserve.protocol.tier import Transfer
 
 
@@ -149,23 +149,23 @@ class Pipeline:
     # Out of a stage
 
     def step_answered(
-        self, stage: Supervisor, answer: Done | NearlyDone | NotStarted, now: float
+        self, stage: Supervisor, step: Step, answer: Done | NearlyDone | NotStarted, now: float
     ) -> None:
-        step = stage.steps[0]
         if isinstance(answer, NearlyDone):
             stage.happen(Event.NEARLY_DONE)
             self._nearly_done(stage, step, answer.flag, now)
-        elif isinstance(answer, NotStarted):
-            stage.happen(Event.NOT_STARTED)
-            self._put_back(stage.steps.popleft(), is_paused=step.resumes)
         else:
-            stage.happen(Event.DONE)
-            if step.is_prefill:
-                self.slots[stage.index].prefill_ran_at = now
-            if answer.paused:
-                self._put_back(stage.steps.popleft(), is_paused=True)
+            if step.background:
+                stage.end_background()
             else:
-                self._done(stage, stage.steps.popleft(), answer, now)
+                stage.happen(Event.DONE if isinstance(answer, Done) else Event.NOT_STARTED)
+                stage.steps.popleft()
+            if isinstance(answer, Done) and step.is_prefill:
+                self.slots[stage.index].prefill_ran_at = now
+            if isinstance(answer, Done) and not answer.paused:
+                self._done(stage, step, answer, now)
+            else:
+                self._put_back(step, is_paused=step.resumes or isinstance(answer, Done))
         self.slots[stage.index].dispatch(now)
 
     def _put_back(self, step: Step, is_paused: bool) -> None:
@@ -174,8 +174,8 @@ class Pipeline:
             self._buffers.release(*step.buffers)
         elif is_paused:
             self.queues[first.stage].paused = step.buffers
-            for buffer in step.buffers:
-                buffer.flag = 0  # The stage has begun on them, so their writer had finished.
+        elif step.background:
+            self.queues[first.stage].lanes[first.lane].extendleft(reversed(step.buffers))
         else:
             self.queues[first.stage].handed_back = step.buffers
 
@@ -213,7 +213,7 @@ class Pipeline:
         follows = len(step.buffers)
         for buffer in step.buffers:
             follows -= 1
-            buffer.batch = replace(buffer.batch, stage=index, follows=follows)
+            buffer.batch = replace(buffer.batch, stage=index, follows=follows, due_s=LEAD_S)
             if index in self.queues:
                 self.enqueue(buffer, now)
             else:

@@ -329,8 +329,6 @@ class Shell:
         match order:
             case do.RunStep():
                 self.stages.run(order)
-            case do.PauseStep():
-                self.stages.pause(order)
             case do.Free():
                 self.stages.pools[order.ring].free(order.buffer.index)
             case Transmit():

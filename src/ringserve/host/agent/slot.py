@@ -9,8 +9,9 @@
 In a ring's first slot, the head's `Scheduler` fills the queues. Every slot then chooses alike:
 
 1. A probe, or prefill that decode has kept out for several inter-token targets. It does not pause.
-2. The oldest decode step. A running prefill step pauses for it after its present layer.
-3. The oldest prefill step, once the device is idle. Until then another decode step may follow.
+2. The oldest decode step.
+3. The oldest prefill step, as the slot's one background step. Its stage pauses and resumes it for
+   that stage's own decode steps, and hands it back for another generation's.
 """
 
 import math
@@ -18,7 +19,7 @@ import math
 from ringserve.head.schedule.costs import growing_sizes
 from ringserve.head.scheduler import Scheduler
 from ringserve.host.agent.buffer import Buffer
-from ringserve.host.agent.instructions import Instruction, PauseStep, RunStep, WakeAt
+from ringserve.host.agent.instructions import BackgroundFlags, Instruction, RunStep, WakeAt
 from ringserve.host.agent.queue import StageQueue
 from ringserve.host.agent.supervisor import ON_DEVICE, Event, State, Step, Supervisor
 from ringserve.host.memory.device import Device
@@ -58,30 +59,29 @@ class DeviceSlot:
         ready = [queue for queue in self.queues if queue.can_run(now)]
         if not ready:
             return
-        finishing = [
-            stage for stage in self.stages if stage.state is State.FINISHING and not stage.overdue_s
-        ]
+        busy = [stage for stage in self.stages if _is_busy(stage)]
         for queue in ready:
             if queue.handed_back:
-                if not finishing:
+                if not any(stage.steps for stage in busy):
                     buffers, queue.handed_back = queue.handed_back, []
-                    self._start(queue, buffers, finishing, now)
+                    self._start(queue, buffers, busy, now)
                 return
+        has_prefill = any(step.is_prefill for stage in busy for step in stage.all_steps)
         if self._scheduler and not any(lane for queue in ready for lane in queue.lanes.values()):
-            may_prefill = not finishing or self._is_starved(ready[0], -math.inf, now)
-            may_prefill &= not (_has_prefill(finishing) or _oldest(ready, Lane.PREFILL))
+            may_prefill = not busy or self._is_starved(ready[0], -math.inf, now)
+            may_prefill &= not (has_prefill or _oldest(ready, Lane.PREFILL))
             self._ask_heads(self._scheduler, ready, may_prefill, now)
-        decode, prefill = _oldest(ready, Lane.DECODE), _oldest(ready, Lane.PREFILL)
-        if prefill and not _has_prefill(finishing):
+        decode = _oldest(ready, Lane.DECODE)
+        if not has_prefill and (prefill := _oldest(ready, Lane.PREFILL)):
             queue, first = prefill
-            may_pause = not (decode or finishing or first.batch.probe)
+            may_pause = not (decode or first.batch.probe) and busy in ([], [queue.stage])
             if may_pause or first.batch.probe or self._is_starved(queue, first.queued_at, now):
                 resumes = bool(queue.paused)
                 buffers, queue.paused = queue.paused or queue.take_prefill(), []
-                self._start(queue, buffers, finishing, now, may_pause, resumes)
+                self._start(queue, buffers, busy, now, may_pause, resumes)
                 return
         if decode:
-            self._start(decode[0], decode[0].take_step(Lane.DECODE), finishing, now)
+            self._start(decode[0], decode[0].take_step(Lane.DECODE), busy, now)
 
     def wake(self, now: float) -> None:
         # A timer that a later one has replaced must not set another, or they would pile up.
@@ -93,37 +93,43 @@ class DeviceSlot:
         self,
         queue: StageQueue,
         buffers: list[Buffer],
-        finishing: list[Supervisor],
+        busy: list[Supervisor],
         now: float,
         may_pause: bool = False,
         resumes: bool = False,
     ) -> None:
         stage = queue.stage
         *_, size = growing_sizes(buffer.batch for buffer in buffers)
+        step = Step(queue.pipeline, buffers, size, now, resumes=resumes)
         after = {buffer.flag for buffer in buffers if buffer.flag}
-        for other in finishing:
-            if other.steps[0].may_pause:
-                self._out.append(PauseStep(other.ring_id.unplaced, other.index))
+        order = RunStep(stage.ring_id.unplaced, stage.index, buffers, self.slowdown, [], 0)
+        order.resumes = resumes
+        if after:
+            order.rows_due_at = buffers[-1].queued_at + buffers[-1].batch.due_s
+        for other in busy:
             if other is not stage:  # A stage keeps its own steps apart by itself.
-                after.add(other.steps[0].flag)
+                after.update(each.flag for each in other.steps)
+                order.stops = other.background.background if other.background else order.stops
+        order.after = sorted(after)
         # A short step is not announced or paused, since that would cost more than it saves.
         expected_s = stage.cost.of(size) if stage.cost.row_s else 0
-        notice_s = expected_s - LEAD_S if expected_s > (1 if may_pause else 2) * LEAD_S else 0
-        may_pause &= notice_s > 0
-        stage.happen(Event.STEP)
-        stage.steps.append(
-            Step(queue.pipeline, buffers, size, now, may_pause=may_pause, resumes=resumes)
-        )
-        where = stage.ring_id.unplaced, stage.index
-        self._out.append(
-            RunStep(*where, buffers, self.slowdown, sorted(after), notice_s, may_pause, resumes)
-        )
+        if may_pause and expected_s > LEAD_S and not after:
+            order.background = step.background = BackgroundFlags()
+            order.starved_s = _starved_s(queue)
+            stage.background = step
+        else:
+            order.notice_s = expected_s - LEAD_S if expected_s > 2 * LEAD_S else 0
+            order.is_passed_on = not step.is_prefill and stage.index + 1 < len(stage.ring.stages)
+            # The head's prefill, and another generation's, start only on an idle device.
+            order.tells_idle = bool(self._scheduler) or len(self.stages) > 1
+            stage.happen(Event.STEP)
+            stage.steps.append(step)
+        self._out.append(order)
         self.queues.remove(queue)
         self.queues.append(queue)
 
     def _is_starved(self, queue: StageQueue, queued_at: float, now: float) -> bool:
-        waited_s = now - max(queued_at, self.prefill_ran_at)
-        return waited_s > STARVED_TARGETS * queue.stage.load.plan.limits.token_gap_s
+        return now - max(queued_at, self.prefill_ran_at) > _starved_s(queue)
 
     def _ask_heads(
         self, scheduler: Scheduler, ready: list[StageQueue], may_prefill: bool, now: float
@@ -146,5 +152,11 @@ def _oldest(queues: list[StageQueue], lane: Lane) -> tuple[StageQueue, Buffer] |
     return min(firsts, key=lambda pair: pair[1].queued_at, default=None)
 
 
-def _has_prefill(stages: list[Supervisor]) -> bool:
-    return any(stage.steps[0].is_prefill for stage in stages)
+def _is_busy(stage: Supervisor) -> bool:
+    """For a stage that is not `ON_DEVICE`: whether it is finishing, or has a background step."""
+    has_step = stage.state is State.FINISHING or (stage.background and stage.state is State.IDLE)
+    return bool(has_step) and not stage.overdue_s
+
+
+def _starved_s(queue: StageQueue) -> float:
+    return STARVED_TARGETS * queue.stage.load.plan.limits.token_gap_s

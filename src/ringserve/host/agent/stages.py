@@ -13,7 +13,6 @@ from ringserve.host.agent.core import AgentCore
 from ringserve.host.agent.data_plane import DataPlane
 from ringserve.host.agent.instructions import (
     MoveBlocks,
-    PauseStep,
     ResizeCache,
     RunStep,
     StartStage,
@@ -59,8 +58,6 @@ class _Started:
     record: Path | None = None
     """Until it has one, it has no job."""
     blocks: Blocks | None = None
-    stop: int = 0
-    """The flag that pauses its prefill step."""
 
 
 class Stages:
@@ -151,13 +148,8 @@ class Stages:
                 asyncio.get_running_loop().call_soon(self._exited, started)
 
     def run(self, order: RunStep) -> None:
-        step = replace(order.for_stage(self._flags.new), sent_at=clock.now())
-        started = self._started[order.ring, order.index]
-        started.stop = step.stop or started.stop
-        started.process.send(step)
-
-    def pause(self, order: PauseStep) -> None:
-        self._flags.set(self._started[order.ring, order.index].stop)
+        step = order.for_stage(self._flags, clock.now())
+        self._started[order.ring, order.index].process.send(step)
 
     def tell(self, order: ResizeCache | MoveBlocks) -> None:
         self._started[order.ring, order.index].process.send(order.order)

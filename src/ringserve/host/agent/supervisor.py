@@ -26,6 +26,7 @@ from ringserve.head.schedule.costs import Cost, Size
 from ringserve.head.schedule.learning import LearntCost
 from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.instructions import (
+    BackgroundFlags,
     Instruction,
     KillStage,
     MoveBlocks,
@@ -68,7 +69,7 @@ class State(Enum):
     IDLE = auto()
     RUNNING = auto()
     FINISHING = auto()
-    """Its step is nearly done, or can pause, so its device slot may hand out the next one."""
+    """Its step is nearly done, so its device slot may hand out the next one."""
     RUNNING_AHEAD = auto()
     """It is finishing one step, and has been given the next."""
     HELD = auto()
@@ -141,7 +142,7 @@ class StepOwner(Protocol):
     """Whoever hears a stage's answer to a step."""
 
     def step_answered(
-        self, stage: Supervisor, answer: Done | NearlyDone | NotStarted, now: float
+        self, stage: Supervisor, step: Step, answer: Done | NearlyDone | NotStarted, now: float
     ) -> None: ...
 
 
@@ -159,7 +160,7 @@ class Step:
     """When it left its device slot free."""
     passed_on: bool = False
     """Its buffers have gone to their next owner, ahead of their rows."""
-    may_pause: bool = False
+    background: BackgroundFlags | None = None
     resumes: bool = False
 
     @property
@@ -187,6 +188,8 @@ class Supervisor:
         self.index = index
         self.state = State.DOWN
         self.steps: deque[Step] = deque()
+        self.background: Step | None = None
+        """A prefill step that it runs between those. It has no part in `LIFE`."""
         self.overdue_s = 0.0
         self.cost = LearntCost()
         self._layers_cost = LearntCost()
@@ -231,6 +234,10 @@ class Supervisor:
         return self.state in STEPS_HELD
 
     @property
+    def all_steps(self) -> list[Step]:
+        return [*self.steps, self.background] if self.background else [*self.steps]
+
+    @property
     def is_silent(self) -> bool:
         return self._silent_s > 0
 
@@ -248,6 +255,12 @@ class Supervisor:
         if event is not Event.NEARLY_DONE:
             self._silent_s = 0
             self.overdue_s = 0
+
+    def end_background(self) -> Step:
+        assert self.background
+        step, self.background = self.background, None
+        self._silent_s = self.overdue_s = 0
+        return step
 
     def assign(self, ring_id: RingId, load: Load, ring: Ring) -> None:
         self.ring_id = ring_id
@@ -390,7 +403,7 @@ class Supervisor:
             self.cost.calibrate(step.size.rows, seconds)
             self._layers_cost.calibrate(step.size.rows, layers_s)
         # An announced decode step may have waited for its rows, which is no cost of this stage.
-        if first.lane is Lane.PREFILL or not step.flag:
+        if not (step.background or step.resumes) and (first.lane is Lane.PREFILL or not step.flag):
             self.cost.observe_handover(step.freed_at - step.given_at - seconds)
         self._ran_s += seconds
         if self.cost.row_s:
@@ -415,7 +428,7 @@ class Supervisor:
             return "the stage hung while it started" if too_long else ""
         # A stage that holds its output for want of a lease is not at fault.
         excused = self.state in HOLDING and not leased and not self.overdue_s
-        if self.loaded and (self.steps or self.memory.resizing is not None) and not excused:
+        if self.loaded and (self.all_steps or self.memory.resizing is not None) and not excused:
             earlier_s = self._excused_s if self._silent_s else 0
             self._excused_s = min(earlier_s + max(0, elapsed_s - self._granted_s), MAX_EXCUSED_S)
             self._silent_s += elapsed_s
@@ -425,7 +438,7 @@ class Supervisor:
     def _allowed_s(self) -> float:
         if not self.cost.row_s:
             return UNTIMED_OVERDUE_S
-        cost_s = sum(self.cost.of(step.size) for step in self.steps) or self.cost.fixed_s
+        cost_s = sum(self.cost.of(step.size) for step in self.all_steps) or self.cost.fixed_s
         return max(MIN_OVERDUE_S, OVERDUE_FACTOR * cost_s)
 
     def status(self, queued_rows: int, leased: bool) -> StageStatus:

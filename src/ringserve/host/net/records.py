@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from typing import Generic, NamedTuple, Protocol, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
 from ringserve.host.net._pump import ABORT, HEADER, LAST_ROWS, PADDING, ROWS
@@ -26,7 +27,7 @@ from ringserve.protocol.health import FULL_SIZE_BYTES
 from ringserve.protocol.ring import LEAD_S, Batch, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 
-ANNOUNCE_S = LEAD_S / 2
+ANNOUNCE_S = LEAD_S
 """How long before its last byte a batch is announced."""
 CLEAR_S = 0.0003
 """Prefill is to be off the wire this long before a decode batch is due."""
@@ -112,11 +113,10 @@ class Outbox:
 
     def next_turn(self, rate: float, backlog_bytes: int, now: float) -> Turn | None:
         """`rate` is the link's bytes a second, and `backlog_bytes` have yet to cross it."""
-        lead_bytes = int(rate * ANNOUNCE_S)
-        decode = self._next_of(self._decode, lead_bytes, now)
+        decode = self._next_of(self._decode, rate, now)
         if decode and not decode.flag:
             return decode
-        prefill = self._next_of(self._prefill, lead_bytes, now)
+        prefill = self._next_of(self._prefill, rate, now)
         if not prefill or prefill.flag:
             return decode or prefill
         run = prefill.run
@@ -146,7 +146,8 @@ class Outbox:
             del lane[run.ticket]
         return finished
 
-    def _next_of(self, lane: dict[int, _Outgoing], lead_bytes: int, now: float) -> Turn | None:
+    def _next_of(self, lane: dict[int, _Outgoing], rate: float, now: float) -> Turn | None:
+        lead_bytes = int(rate * ANNOUNCE_S)
         held_up: list[tuple[RingId, int]] = []
         due = None
         for each in lane.values():
@@ -155,7 +156,12 @@ class Outbox:
                 continue
             if each.header_sent_at is None:
                 announces = each.to_announce and len(each.unsent) <= lead_bytes
-                return Turn(Record(HEADER, announces, each.ticket, memoryview(_encode(each.batch))))
+                due_s = ANNOUNCE_S
+                if announces:
+                    due_s = min(max(self._flags.due_at(each.flag) - now, 0), LEAD_S)
+                    due_s += len(each.unsent) / rate
+                header = memoryview(_encode(replace(each.batch, due_s=due_s)))
+                return Turn(Record(HEADER, announces, each.ticket, header))
             outcome = self._flags.peek(each.flag) if each.flag else Outcome.SET
             if outcome is Outcome.VOID:
                 return Turn(Record(ABORT, False, each.ticket, _EMPTY))

@@ -26,7 +26,7 @@
 /* A waiter spins from this long before a flag is due until this long after, since a core that has
  * gone idle takes 50 to 150 us to wake. On the writer's own core it would only be in the way. */
 #define AWAKE_S 200e-6
-#define MAX_NOTICE_BYTES 64
+#define MAX_NOTICE_BYTES 1024
 
 enum { SET, PENDING, VOID };
 
@@ -156,7 +156,7 @@ static PyMethodDef flags_methods[] = {
 typedef struct {
     PyObject_HEAD
     pthread_mutex_t lock;
-    int channel, timer, closed;
+    int channel, timer, closed, has_sent;
     double at;
     Py_ssize_t size;
     char notice[MAX_NOTICE_BYTES];
@@ -193,6 +193,7 @@ static PyObject *announcer_run(Announcer *self, PyObject *unused) {
             while (send(self->channel, self->notice, self->size, MSG_NOSIGNAL) < 0)
                 if (errno != EINTR) break;
             self->size = 0;
+            self->has_sent = 1;
         }
         closed = self->closed;
         pthread_mutex_unlock(&self->lock);
@@ -204,6 +205,8 @@ static PyObject *announcer_run(Announcer *self, PyObject *unused) {
 static PyObject *replace_notice(Announcer *self, const char *notice, Py_ssize_t size, double at,
                                 int closes) {
     pthread_mutex_lock(&self->lock);
+    int had_sent = self->has_sent;
+    self->has_sent = 0;
     memcpy(self->notice, notice, size);
     self->size = size;
     self->at = at;
@@ -212,7 +215,7 @@ static PyObject *replace_notice(Announcer *self, const char *notice, Py_ssize_t 
     struct itimerspec when = {.it_value = timespec_of(at)};
     if (at && timerfd_settime(self->timer, TFD_TIMER_ABSTIME, &when, NULL))
         return PyErr_SetFromErrno(PyExc_OSError);
-    Py_RETURN_NONE;
+    return PyBool_FromLong(had_sent);
 }
 
 static PyObject *announcer_send_at(Announcer *self, PyObject *args) {

@@ -10,6 +10,8 @@
 - No output leaves, and no block is sealed, unless all that the step read has passed its checksum.
   What a step overwrites is checked before it. The rest is checked after it, which covers damage in
   mid-step too. What it wrote is summed first, or damage during those checks would pass as sound.
+- A background step runs layer by layer, whenever the stage has no other step whose rows are due.
+  The stage hands it back when it is told to stop, has no lease, or must arrange its blocks.
 - A paused step may never be resumed, so its blocks have no seals meanwhile (see `work`). A resumed
   step passes the same checks as a new one.
 
@@ -44,11 +46,14 @@ from ringserve.host.stage.messages import (
 )
 from ringserve.host.stage.seals import PROBE_BLOCKS
 from ringserve.host.stage.tier import Tier
-from ringserve.host.stage.work import StepError, Work
+from ringserve.host.stage.work import Background, StepError, Work
 from ringserve.protocol.fence import RingId, admits
+from ringserve.protocol.ring import LEAD_S
 from ringserve.rows import Rows, Table, joined
 
 DAMAGED_BATCH = "a batch was damaged on its way to this stage"
+LAYER_SHARE = 0.75
+"""A background layer starts if this much of it fits before the next step's rows are due."""
 
 
 def leased(until: float, now: float) -> bool:
@@ -63,15 +68,22 @@ class StageIO(Protocol):
     def attachment(self, buffer: int, rows: int, size: int) -> bytes: ...
     def record(self, table: Table) -> None: ...
     def set_flag(self, flag: int) -> None: ...
-    def is_set(self, flag: int) -> bool: ...
+    def has_order(self) -> bool: ...
+
+    def say_later(self, message: StageMessage) -> None:
+        """Say it with the next message, or after a short time. That saves the agent a wake-up."""
+
+    def stop_at(self, flag: int) -> float:
+        """When another generation needs the device. It is infinite until the flag is set."""
 
     def announce(self, flag: int, at: float) -> None:
         """Say `NearlyDone` at that time, even if the back end is busy then."""
 
-    def cancel_announcement(self) -> None: ...
+    def cancel_announcement(self) -> bool:
+        """Return whether it has been made already."""
 
-    async def next_step(self) -> Order | None:
-        """None once the agent has gone."""
+    async def next_step(self) -> Order:
+        """Once the agent has gone, this raises an error that ends `serve`."""
 
     async def hold_blocks(self, count: int) -> None:
         """Have so much of the device for the cache, or fail."""
@@ -111,9 +123,12 @@ class StageCore:
         """The newest of each placement."""
         self._paused: dict[int, Work] = {}
         """By placement."""
+        self._background: Background | None = None
         self._free_at = 0.0
-        self._lost_device = False
-        """It was held after an announcement, so another generation may have taken the device."""
+        self._was_announced = False
+        self._lost_device = self._lost_background = False
+        """It was held after an announcement, so another generation may have taken the device. It
+        then refuses the next step of each kind, which it may have been given before that."""
 
     async def serve(self, lacks: int = 0) -> None:
         """`lacks` is how many blocks have no memory. Only a `Resize` says which those are."""
@@ -124,12 +139,34 @@ class StageCore:
             ready = replace(ready, tier=(self._tier.size, self._tier.state))
         self._io.say(ready)
         try:
-            while step := await self._io.next_step():
-                answer = await (self.run(step) if isinstance(step, Run) else self._arrange(step))
-                self._free_at = self._io.now()
-                self._io.say(answer)
+            while True:
+                while self._background and not self._io.has_order():
+                    await self._run_layer(self._background)
+                await self._take(await self._io.next_step())
         finally:
+            self._background = None
             self._paused.clear()  # They hold the memory of an agent that has gone.
+
+    async def _take(self, order: Order) -> None:
+        io = self._io
+        if not isinstance(order, Run):
+            self._hand_back()
+            io.say(await self._arrange(order))
+        elif order.stop:
+            self._admit(order)
+            self._background = Background(order, io.now())
+            if self._lost_background:
+                self._lost_background = False
+                self._hand_back()
+        else:
+            await self._make_way(order)
+            answer = await self.run(order)
+            is_known = order.is_passed_on and self._was_announced and isinstance(answer, Done)
+            if is_known and (self._background or not order.tells_idle):
+                io.say_later(answer)
+            else:
+                io.say(answer)
+        self._free_at = io.now()
 
     async def _arrange(self, order: Resize | Move | Trim) -> Resized | Moved:
         if isinstance(order, Trim):
@@ -156,34 +193,105 @@ class StageCore:
         # Safeguard: the lease, before a step
         if not self._leased():
             return NotStarted()
-        may_pause = bool(step.stop and self._run_by_layer)
-        work = self._resumed(step) if step.resumes else self._begun(step, may_pause)
+        work = self._resumed(step) if step.resumes else self._begun(step, by_layer=False)
         if step.flag:
-            io.announce(step.flag, started + (0 if may_pause else step.notice_s))
+            io.announce(step.flag, started + step.notice_s)
         try:
-            await self._take_turn(work, step, started)
+            await self._advance(work, started, step.slowdown)
+            while work.tokens is None and self._leased():
+                await self._advance(work, io.now(), step.slowdown)
         finally:
-            io.cancel_announcement()
-        work.seconds += io.now() - started
+            was_announced = io.cancel_announcement()
+        # After so long, the next stage may have stopped waiting, and the agent must hear at once.
+        self._was_announced = was_announced and io.now() < started + step.notice_s + 2 * LEAD_S
         # Safeguard: the lease, before output leaves
         if not self._leased():
-            self._lost_device = bool(step.flag)
+            self._hand_back()
+            self._was_announced = False
+            self._lost_device = self._lost_background = bool(step.flag)
             io.say(Held())
             while not self._leased():
                 await io.sleep()
         if step.flag:
             io.set_flag(step.flag)
         if work.tokens is None:
-            return Done(work.seconds, [], paused=True)
+            self._put_aside(work)
+            return Done(0, [], paused=True)
+        return self._done(work, late_s)
+
+    async def _advance(self, work: Work, started: float, slowdown: float) -> None:
+        if work.tokens is not None:
+            return  # Only its lease was lacking.
+        work.held = next(work.layers, b"")
+        await self._io.wait_for_device(started, work.rows, slowdown)
+        work.layer_s = self._io.now() - started
+        work.seconds += work.layer_s
+
+    def _done(self, work: Work, late_s: float = 0) -> Done:
+        assert work.tokens is not None
         # Sampling and checks depend on the requests, and so say nothing of the device's speed.
         aside_s = getattr(self._layers, "sampling_s", 0) + work.checking_s
         stopped_s = getattr(self._layers, "stopped_s", 0)
         return Done(work.seconds, work.tokens, aside_s, late_s, stopped_s)
 
+    # The background step
+
+    async def _make_way(self, step: Run) -> None:
+        """Go on with it until the step's rows are due, or to its end if it has waited too long."""
+        if not (background := self._background):
+            return
+        is_starved = self._io.now() > background.ran_at + background.step.starved_s
+        while self._background and (is_starved or self._layer_fits(background, step.rows_due_at)):
+            await self._run_layer(background)
+        if self._background:
+            self._pause(background)
+
+    def _layer_fits(self, background: Background, due_at: float) -> bool:
+        return self._io.now() + LAYER_SHARE * background.layer_s <= due_at
+
+    async def _run_layer(self, background: Background) -> None:
+        io, step = self._io, background.step
+        # Safeguard: the lease, before a background layer
+        if not (self._leased() and self._layer_fits(background, io.stop_at(step.stop))):
+            self._hand_back()
+            return
+        if not (work := background.work):
+            is_new = not (step.resumes or background.has_run)
+            work = self._begun(step, by_layer=True) if is_new else self._resumed(step)
+            background.work, background.has_run = work, True
+        await self._advance(work, io.now(), step.slowdown)
+        background.layer_s = work.layer_s
+        background.ran_at = self._free_at = io.now()
+        # Safeguard: the lease, before a background step's output leaves
+        if work.tokens is not None and self._leased():
+            self._end_background(step, self._done(work))
+
+    def _pause(self, background: Background) -> None:
+        if background.work:
+            self._put_aside(background.work)
+            background.work = None
+
+    def _hand_back(self) -> None:
+        if background := self._background:
+            self._pause(background)
+            answer = Done(0, [], paused=True) if background.has_run else NotStarted()
+            self._end_background(background.step, answer)
+
+    def _end_background(self, step: Run, answer: Done | NotStarted) -> None:
+        self._background = None
+        self._io.set_flag(step.flag)
+        self._io.say(replace(answer, is_background=True))
+
+    # Any step
+
     def _begun(self, step: Run, by_layer: bool) -> Work:
         work = Work(step, self._blocks.seals)
         work.layers = self._compute(work, by_layer)
         return work
+
+    def _put_aside(self, work: Work) -> None:
+        work.pause()
+        self._paused[work.step.ring.placement] = work
 
     def _resumed(self, step: Run) -> Work:
         work = self._paused.pop(step.ring.placement, None)
@@ -191,20 +299,6 @@ class StageCore:
             raise StepError("a stage was told to resume a step that it had not paused")
         work.resume()
         return work
-
-    async def _take_turn(self, work: Work, step: Run, started: float) -> None:
-        """Run at least one layer, and go on until the last, a stop or the lease's end."""
-        io, rows = self._io, sum(count for _, count, _ in step.batches)
-        while True:
-            held = next(work.layers, None)
-            await io.wait_for_device(started, rows, step.slowdown)
-            if held is None:
-                return
-            if not self._leased() or (step.stop and io.is_set(step.stop)):
-                work.pause(held)
-                self._paused[step.ring.placement] = work
-                return
-            started = io.now()
 
     def _leased(self) -> bool:
         # The lease is read first, so that a pause between the two readings errs on the safe side.
@@ -218,6 +312,7 @@ class StageCore:
         if step.epoch < self._epochs.get(step.ring.placement, 0):
             raise StepError("a stage was handed a batch of an earlier epoch")
         if step.epoch > self._epochs.get(step.ring.placement, 0):
+            self._hand_back()
             self._epochs[step.ring.placement] = step.epoch
             self._paused.pop(step.ring.placement, None)
 

@@ -3,11 +3,13 @@
 A stage reports `Ready`, and then answers each `Run` with `Done`. Without a lease it answers
 `NotStarted`, or, if the lease lapsed while it ran, `Held` and later `Done`. It also answers
 `NotStarted` when a ready flag is not set in time. A step that has started may be announced as
-`NearlyDone`, after which the agent may send the next. A step that can pause is announced as it
-starts, since it is never more than a layer from giving up the device. `Failed` is a stage's last
-word. `agent.supervisor.LIFE` has every order in which these can come.
+`NearlyDone`, after which the agent may send the next. `Failed` is a stage's last word.
+`agent.supervisor.LIFE` has every order in which these can come.
+
+Beside those, a stage may have one background step. Its one answer can come between any two others.
 """
 
+import math
 from collections.abc import Sequence
 from enum import Enum
 from typing import Any
@@ -18,6 +20,9 @@ from ringserve.backends.footprint import Footprint
 from ringserve.backends.interface import Layout, Pin, Token
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.tier import Direction
+
+LATER_S = 0.05
+"""How long a `Done` that is not urgent may wait for the next message."""
 
 
 class Source(Enum):
@@ -110,9 +115,18 @@ class Run(Struct, frozen=True, tag=0, array_like=True):
     is_first: bool = False
     """This is the ring's first stage, so the batches have no rows yet."""
     stop: int = 0
-    """If not 0, the step may pause: it does so after the layer in which this flag is set."""
+    """If not 0, this is a background step, which the stage hands back once this flag is set. It is
+    not announced, and the stage sets `flag` with any answer, to say that the device is free."""
     resumes: bool = False
     """The step was paused, and goes on with its next layer."""
+    starved_s: float = math.inf
+    """A background step that has had no layer for so long runs to its end."""
+    rows_due_at: float = 0
+    """When its rows will probably be whole."""
+    is_passed_on: bool = False
+    """The agent needs only this step's announcement, so the `Done` that follows one may wait."""
+    tells_idle: bool = True
+    """It may not wait if it leaves the device idle."""
 
 
 class Resize(Struct, frozen=True, tag=1, array_like=True):
@@ -174,7 +188,7 @@ class Ready(Struct, frozen=True, tag=True, array_like=True):
 
 
 class NotStarted(Struct, frozen=True, tag=True, array_like=True):
-    pass
+    is_background: bool = False
 
 
 class NearlyDone(Struct, frozen=True, tag=True, array_like=True):
@@ -196,6 +210,7 @@ class Done(Struct, frozen=True, tag=True, array_like=True):
     """See `backends.interface.Slice`."""
     paused: bool = False
     """It has layers left. Its last `Done` has the times of all its turns."""
+    is_background: bool = False
 
 
 class Failed(Struct, frozen=True, tag=True, array_like=True):

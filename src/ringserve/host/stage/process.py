@@ -9,7 +9,9 @@
 """
 
 import hashlib
+import math
 import os
+import select
 import socket
 import threading
 import time
@@ -32,6 +34,7 @@ from ringserve.host.stage.arena import Arena
 from ringserve.host.stage.core import StageCore
 from ringserve.host.stage.flags import Outcome, ReadyFlags
 from ringserve.host.stage.messages import (
+    LATER_S,
     Failed,
     Inspect,
     Job,
@@ -57,6 +60,7 @@ from ringserve.weights import process as weights_helper
 
 LOCK_WAIT_S = 5.0
 POLL_S = 0.005
+READ_BYTES = 16384
 MAX_ERROR_CHARS = 2000
 MAX_DESCRIPTORS = 253
 """The kernel's own limit for one message."""
@@ -162,7 +166,7 @@ def _be_stage(
         loading.check_again(job, loaded)
     io = _BlockingIO(channel, arena, flags, loaded, record)
     core = StageCore(job.ring, loaded.layers, loaded.check_weights, loaded.blocks, io, loaded.tier)
-    with closing(io), suppress(StopIteration, _AgentGoneError):
+    with closing(io), suppress(_AgentGoneError):
         # No call of `io` ever suspends, so the loop needs no event loop to drive it.
         core.serve(job.blocks - loaded.room.blocks).send(None)
     setproctitle(f"ringserve orphan {place}")
@@ -185,7 +189,11 @@ class _BlockingIO:
         record: Record,
     ) -> None:
         self._channel = channel
-        self._incoming = open(channel.fileno(), "rb", closefd=False)  # noqa: SIM115
+        self._unread = bytearray()
+        self._unsaid = b""
+        self._say_by = 0.0
+        self._poller = select.poll()
+        self._poller.register(channel, select.POLLIN)
         self._arena = arena
         self._flags = flags
         self._layers = loaded.layers
@@ -196,7 +204,6 @@ class _BlockingIO:
 
     def close(self) -> None:
         self._announcer.close()
-        self._incoming.close()
         self._record.close()
 
     def now(self) -> float:
@@ -206,10 +213,19 @@ class _BlockingIO:
         return self._arena.lease_until
 
     def say(self, message: StageMessage) -> None:
+        self._unsaid += frame(message)
+        self._flush()
+
+    def say_later(self, message: StageMessage) -> None:
+        self._unsaid += frame(message)
+        self._say_by = clock.now() + LATER_S
+
+    def _flush(self) -> None:
         try:
-            self._channel.sendall(frame(message))
+            self._channel.sendall(self._unsaid)
         except ConnectionError as error:
             raise _AgentGoneError from error
+        self._unsaid = b""
 
     def batch(self, buffer: int, rows: int) -> tuple[Table, Rows]:
         return self._arena.table(buffer, rows), self._arena.rows(buffer, rows)
@@ -223,22 +239,38 @@ class _BlockingIO:
     def set_flag(self, flag: int) -> None:
         self._flags.set(flag)
 
-    def is_set(self, flag: int) -> bool:
-        return self._flags.peek(flag) is Outcome.SET
+    def stop_at(self, flag: int) -> float:
+        return self._flags.due_at(flag) if self._flags.peek(flag) is Outcome.SET else math.inf
 
     def announce(self, flag: int, at: float) -> None:
         self._flags.expect(flag, at + LEAD_S)
-        self._announcer.send_at(frame(NearlyDone(flag)), at)
+        self._announcer.send_at(self._unsaid + frame(NearlyDone(flag)), at)
 
-    def cancel_announcement(self) -> None:
-        self._announcer.cancel()
+    def cancel_announcement(self) -> bool:
+        if was_sent := self._announcer.cancel():
+            self._unsaid = b""
+        return was_sent
 
-    async def next_step(self) -> Order | None:
-        try:
-            prefix = self._incoming.read(LENGTH.size)
-        except ConnectionError:
-            return None
-        return _RUN.decode(self._incoming.read(*LENGTH.unpack(prefix))) if prefix else None
+    def has_order(self) -> bool:
+        if self._unsaid and clock.now() > self._say_by:
+            self._flush()
+        return bool(self._unread or self._poller.poll(0))
+
+    async def next_step(self) -> Order:
+        if self._unsaid and not self._unread and not self._poller.poll(LATER_S * 1000):
+            self._flush()
+        return _RUN.decode(self._read(*LENGTH.unpack(self._read(LENGTH.size))))
+
+    def _read(self, size: int) -> bytearray:
+        while len(self._unread) < size:
+            more = b""
+            with suppress(ConnectionError):
+                more = self._channel.recv(READ_BYTES)
+            if not more:
+                raise _AgentGoneError
+            self._unread += more
+        data, self._unread = self._unread[:size], self._unread[size:]
+        return data
 
     async def hold_blocks(self, count: int) -> None:
         time.sleep(self._room.hold(count))

@@ -5,7 +5,9 @@
 - A pause may be long, so the step's tables and rows have a checksum while it lasts.
 """
 
+import math
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 from xxhash import xxh3_64
 
@@ -29,16 +31,17 @@ class Work:
 
     def __init__(self, step: Run, seals: Seals) -> None:
         self.step = step
+        self.rows = sum(count for _, count, _ in step.batches)
+        self.held: bytes | memoryview = b""
+        """Where the back end keeps the rows between two layers."""
         self.tokens: list[list[Token]] | None = None
         """Once it has passed its last layer and every check."""
         self.seconds = 0.0
         """On the device, and so without its pauses."""
-        self.checking_s = 0.0
+        self.layer_s = self.checking_s = 0.0
         self._records = seals.records
 
-    def pause(self, held: bytes | memoryview) -> None:
-        """`held` is where the back end keeps the rows."""
-        self._held = held
+    def pause(self) -> None:
         self._seals = self._records[self.written]
         self._records[self.written] = BLANK
         self._checksum = self._summed()
@@ -51,7 +54,20 @@ class Work:
         self._records[self.written] = self._seals
 
     def _summed(self) -> int:
-        total = xxh3_64(self._held)
+        total = xxh3_64(self.held)
         for part in (self._seals, *self.tables):
             total.update(part.tobytes())
         return total.intdigest()
+
+
+@dataclass(slots=True)
+class Background:
+    """A step that runs when the stage has no other, from its order until its answer."""
+
+    step: Run
+    ran_at: float
+    work: Work | None = None
+    """Unless it is paused, or has not begun."""
+    has_run: bool = False
+    layer_s: float = math.inf
+    """What its last layer took."""

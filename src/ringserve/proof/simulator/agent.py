@@ -361,10 +361,7 @@ class Agent(Process):
                 self._data_plane.send(order.host, order.message)
             case do.RunStep():
                 if stage := self.stages.get((order.ring, order.index)):
-                    stage.take(order.for_stage(self._flags.new))
-            case do.PauseStep():
-                if stage := self.stages.get((order.ring, order.index)):
-                    self._flags.set(stage.stop)
+                    stage.take(order.for_stage(self._flags, 0))
             case do.ResizeCache() | do.MoveBlocks():
                 if stage := self.stages.get((order.ring, order.index)):
                     stage.take(order.order)

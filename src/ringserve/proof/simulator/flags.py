@@ -11,6 +11,7 @@ class Flags:
         self._numbers = itertools.count(1)
         self._pending: dict[int, list[Callable[[Outcome], None]]] = {}
         self._void: set[int] = set()
+        self.expected: dict[int, float] = {}
 
     def new(self) -> int:
         flag = next(self._numbers)
@@ -20,6 +21,9 @@ class Flags:
     def due_at(self, flag: int) -> float:
         """A forecast may be wrong either way, and a link must then lose only time."""
         return 0 if flag % 2 else 1e12
+
+    def expect(self, flag: int, at: float) -> None:
+        self.expected[flag] = at
 
     def expect_soon(self, flag: int) -> None:
         """Simulated waiters wake at once."""

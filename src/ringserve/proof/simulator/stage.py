@@ -1,5 +1,6 @@
 """A stage process: the real step loop and the real arithmetic, with simulated I/O and time."""
 
+import math
 import types
 from collections import deque
 from collections.abc import Callable, Generator
@@ -15,6 +16,7 @@ from ringserve.host.stage.blocks import Blocks, Touched
 from ringserve.host.stage.core import StageCore
 from ringserve.host.stage.flags import PATIENCE_S, Outcome
 from ringserve.host.stage.messages import (
+    LATER_S,
     Done,
     Failed,
     Held,
@@ -96,8 +98,10 @@ class Stage(Process):
         self._packed = packed
         self._steps: deque[Order] = deque()
         self._unannounced = 0
-        self.stop = 0
-        self._step: Order | None = None
+        self._was_announced = False
+        self._unsaid: list[StageMessage] = []
+        self._step: Run | None = None
+        self._background: Run | None = None
         self._unreleased: dict[int, tuple[Rows, Rows]] = {}
         """Rows reach their buffer only with the release, so whoever looks early is caught."""
         self._id = order.stage_id.ring
@@ -127,6 +131,8 @@ class Stage(Process):
         self._loop = self.after_notice = None
         self.has_job = False
         self._steps.clear()
+        self._unsaid.clear()
+        self._background = None
         self._unreleased.clear()
 
     def _load(self, employer: Employer, source: Source) -> None:
@@ -189,7 +195,6 @@ class Stage(Process):
     def take(self, step: Order) -> None:
         self._steps.append(step)
         if isinstance(step, Run):
-            self.stop = step.stop or self.stop
             self.world.reached["step resumed"] += step.resumes
         if isinstance(step, Move) and step.direction is Direction.FETCH:
             tell = partial(self._site.on_fetch, self._placed.host, (self._id, self.listed.index))
@@ -212,8 +217,16 @@ class Stage(Process):
     async def next_step(self) -> Order:
         while not self._steps:
             await _until_woken()
-        self._step = self._steps.popleft()
-        return self._step
+        order = self._steps.popleft()
+        if isinstance(order, Run) and order.stop:
+            self._background = order
+        elif isinstance(order, Run):
+            self._step = order
+            self.world.reached["step beside a background step"] += bool(self._background)
+        return order
+
+    def has_order(self) -> bool:
+        return bool(self._steps)
 
     async def hold_blocks(self, count: int) -> None:
         self.world.reached["cache resized"] += 1
@@ -272,36 +285,51 @@ class Stage(Process):
     def _announce(self, flag: int) -> None:
         if flag == self._unannounced:
             self.world.reached["step announced"] += 1
-            self._employer.say(NearlyDone(flag))
+            self._was_announced = True
+            self.say(NearlyDone(flag))
             if action := self.after_notice:
                 self.after_notice = None
                 action()
 
-    def cancel_announcement(self) -> None:
-        self._unannounced = 0
+    def cancel_announcement(self) -> bool:
+        was_announced, self._was_announced, self._unannounced = self._was_announced, False, 0
+        return was_announced
 
     def set_flag(self, flag: int) -> None:
-        self._release()
+        if self._step and self._step.flag == flag:
+            self._release(self._step)
         self._employer.flags.set(flag)
 
-    def is_set(self, flag: int) -> bool:
-        return self._employer.flags.peek(flag) is Outcome.SET
+    def stop_at(self, flag: int) -> float:
+        return self._employer.flags.expected.get(flag, math.inf)
+
+    def say_later(self, message: StageMessage) -> None:
+        self.world.reached["answer said later"] += 1
+        self._unsaid.append(message)
+        self.after(LATER_S, self._flush)
+
+    def _flush(self) -> None:
+        while self._unsaid:
+            self._employer.say(self._unsaid.pop(0))
 
     def say(self, message: StageMessage) -> None:
-        if isinstance(message, Done):
-            self._release()
+        step = self._step
+        if isinstance(message, Done | NotStarted) and message.is_background:
+            step, self._background = self._background, None
+        if isinstance(message, Done) and step and not message.paused:
+            self._release(step)
         elif isinstance(message, Moved):
             self.world.reached["blocks that could not move"] += bool(message.failed)
         elif isinstance(message, Held):
             self.world.reached["output held for want of a lease"] += 1
         elif isinstance(message, NotStarted) and self.lease_until() <= self.clock:
             self.world.reached["batch not started for want of a lease"] += 1
+        self._flush()
         self._employer.say(message)
 
-    def _release(self) -> None:
+    def _release(self, step: Run) -> None:
         self._require_unfenced("released its output")
-        assert isinstance(self._step, Run)
-        for buffer, _, _ in self._step.batches:
+        for buffer, _, _ in step.batches:
             shared, result = self._unreleased[buffer]
             shared[:] = result
 
