@@ -70,7 +70,7 @@ class Stage:
         self.core = StageCore(RING, self.layers, weights.checker(packed), self.blocks, self)
         self.recorded, self.said, self.said_later, self.flags, self.lease = [], [], [], [], np.inf
         self.say, self.say_later = self.said.append, self.said_later.append
-        self.set_flag, self.announce = self.flags.append, lambda flag, at: None
+        self.set_flag, self.announce = self.flags.append, lambda *_: None
         self.orders, self.layers_run, self.after_layer = deque(), 0, lambda: None
         self.stops = True
         """Whether another generation wants the device after each layer."""

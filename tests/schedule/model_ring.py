@@ -300,6 +300,7 @@ class ModelRing:
         if order.batch.lane is Lane.DECODE:
             buffer.flag = self._flag(whole_at)
             told_at = max(self.now + hop_s, whole_at - LEAD_S)
+            buffer.batch = msgspec.structs.replace(order.batch, due_s=whole_at - told_at)
         self._call_at(told_at + self._wake_s(), channel, to, "batch_arrived", host, buffer)
         if buffer.flag:
             filled = "rows_arrived", buffer, buffer.flag

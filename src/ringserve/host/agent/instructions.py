@@ -138,6 +138,8 @@ class RunStep(Struct):
     """The ready flags that the stage must wait for."""
     notice_s: float
     """How far into the step the stage is to say `NearlyDone`, or 0 for never."""
+    lead_s: float = 0
+    """How long it should take from then."""
     background: BackgroundFlags | None = None
     stops: BackgroundFlags | None = None
     """Another generation's background step, which must leave the device first."""
@@ -168,6 +170,7 @@ class RunStep(Struct):
             after,
             flag,
             self.notice_s,
+            self.lead_s,
             sent_at=now,
             is_first=self.index == 0,
             stop=stop,

@@ -20,7 +20,7 @@ from ringserve.host.agent.slot import DeviceSlot
 from ringserve.host.agent.supervisor import Event, Step, Supervisor
 from ringserve.host.agent.transfers import Transfers
 from ringserve.host.stage.messages import Done, NearlyDone, NotStarted
-from ringserve.protocol.ring import LEAD_S, Alarm, Batch, Claim, HeartbeatId, Lane, Returned
+from ringserve.protocol.ring import Alarm, Batch, Claim, HeartbeatId, Lane, Returned
 from ringserve.protocol.tier import Transfer
 
 
@@ -213,7 +213,7 @@ class Pipeline:
         follows = len(step.buffers)
         for buffer in step.buffers:
             follows -= 1
-            buffer.batch = replace(buffer.batch, stage=index, follows=follows, due_s=LEAD_S)
+            buffer.batch = replace(buffer.batch, stage=index, follows=follows, due_s=step.lead_s)
             if index in self.queues:
                 self.enqueue(buffer, now)
             else:

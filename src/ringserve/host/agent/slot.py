@@ -118,7 +118,9 @@ class DeviceSlot:
             order.starved_s = _starved_s(queue)
             stage.background = step
         else:
-            order.notice_s = expected_s - LEAD_S if expected_s > 2 * LEAD_S else 0
+            if expected_s > LEAD_S / 2:
+                order.lead_s = step.lead_s = min(LEAD_S, 0.9 * expected_s)
+                order.notice_s = expected_s - order.lead_s
             order.is_passed_on = not step.is_prefill and stage.index + 1 < len(stage.ring.stages)
             # The head's prefill, and another generation's, start only on an idle device.
             order.tells_idle = bool(self._scheduler) or len(self.stages) > 1

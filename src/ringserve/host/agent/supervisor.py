@@ -160,6 +160,8 @@ class Step:
     """When it left its device slot free."""
     passed_on: bool = False
     """Its buffers have gone to their next owner, ahead of their rows."""
+    lead_s: float = 0
+    """How long before its end it is announced."""
     background: BackgroundFlags | None = None
     resumes: bool = False
 

@@ -76,7 +76,7 @@ class StageIO(Protocol):
     def stop_at(self, flag: int) -> float:
         """When another generation needs the device. It is infinite until the flag is set."""
 
-    def announce(self, flag: int, at: float) -> None:
+    def announce(self, flag: int, at: float, lead_s: float) -> None:
         """Say `NearlyDone` at that time, even if the back end is busy then."""
 
     def cancel_announcement(self) -> bool:
@@ -195,7 +195,7 @@ class StageCore:
             return NotStarted()
         work = self._resumed(step) if step.resumes else self._begun(step, by_layer=False)
         if step.flag:
-            io.announce(step.flag, started + step.notice_s)
+            io.announce(step.flag, started + step.notice_s, step.lead_s)
         try:
             await self._advance(work, started, step.slowdown)
             while work.tokens is None and self._leased():

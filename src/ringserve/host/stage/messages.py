@@ -110,6 +110,8 @@ class Run(Struct, frozen=True, tag=0, array_like=True):
     flag: int = 0
     """If not 0, the stage announces it `notice_s` into the step, and sets it with the release."""
     notice_s: float = 0
+    lead_s: float = 0
+    """How long it should take from then."""
     sent_at: float = 0
     """By the machine's clock, or 0 if that is unknown."""
     is_first: bool = False

@@ -50,7 +50,6 @@ from ringserve.host.stage.messages import (
 )
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import LENGTH, frame
-from ringserve.protocol.ring import LEAD_S
 from ringserve.rows import Rows, Table
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
@@ -242,8 +241,8 @@ class _BlockingIO:
     def stop_at(self, flag: int) -> float:
         return self._flags.due_at(flag) if self._flags.peek(flag) is Outcome.SET else math.inf
 
-    def announce(self, flag: int, at: float) -> None:
-        self._flags.expect(flag, at + LEAD_S)
+    def announce(self, flag: int, at: float, lead_s: float) -> None:
+        self._flags.expect(flag, at + lead_s)
         self._announcer.send_at(self._unsaid + frame(NearlyDone(flag)), at)
 
     def cancel_announcement(self) -> bool:

@@ -278,7 +278,7 @@ class Stage(Process):
             self.machine, self._id, self._employer.order.ring, self._employer.order.index, table
         )
 
-    def announce(self, flag: int, at: float) -> None:
+    def announce(self, flag: int, at: float, lead_s: float) -> None:
         self._unannounced = flag
         self.after(at - self.clock, lambda: self._announce(flag))
 
