@@ -1,6 +1,6 @@
 """CPU a row by kind of thread, on shaped hosts at 10 Gbit/s. See decisions/native-hop.md.
 
-    python journal/experiments/hop_cpu.py loops|saturate|chat CORES=CHECKOUT ...
+    python journal/experiments/hop_cpu.py loops|saturate|chat CORES=CHECKOUT[,NAME=VALUE]... ...
 
 The runs are side by side, each on its own cores. Rows are counted from the bytes on a middle link,
 so a short run loses none. Each kind has its µs a row, and its busiest thread's share of a core.
@@ -45,8 +45,10 @@ def threads(bench):
 
 
 def run(load, where):
-    cores, checkout = where.split("=")
-    words = f"taskset -c {cores} {checkout}/.venv/bin/ringserve bench {LOADS[load]}"
+    cores, label = where.split("=", 1)
+    checkout, *switches = label.split(",")
+    words = f"env {' '.join(switches)} taskset -c {cores} {checkout}/.venv/bin/ringserve bench "
+    words += LOADS[load]
     words += " --link 10 --tail 0.5 --load-s 0 --json"
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
     with subprocess.Popen(words.split(), **pipes) as bench:
@@ -65,7 +67,7 @@ def run(load, where):
         shares[key[0]].append((after[key] - before[key]) / seconds)
     kinds = (f"{k} {sum(v) / rows * 1e6:.0f}/{max(v):.0%}" for k, v in sorted(shares.items()))
     return (
-        f"{checkout.split('/')[-1]} {load}: {figures['cores']['total'] / rows * 1e6:.0f} us,"
+        f"{label.split('/')[-1]}: {figures['cores']['total'] / rows * 1e6:.0f} us,"
         f" {figures['tokens_per_s']:.0f} tok/s, {rows:.0f} rows/s,"
         f" gap {figures['gap_ms']['p50']:.0f}, wrong {figures['wrong']},"
         f" steal {figures['machine']['steal']:.1%}; {' '.join(kinds)}"
