@@ -7,10 +7,19 @@ from msgspec.structs import replace
 
 from ringserve.cli.status import render
 from ringserve.protocol import operator as op
-from ringserve.protocol.control import DeviceStatus, Staged
+from ringserve.protocol.control import DeviceStatus, RingState, Staged
 from ringserve.protocol.sessions import DRAIN_S
 from ringserve.protocol.traffic import Traffic, Window
-from tests.loader.scenes import FOUR_STAGES, PAIR, begin, loaded, lose, with_standbys
+from tests.loader.scenes import (
+    FOUR_STAGES,
+    PAIR,
+    SIX,
+    begin,
+    loaded,
+    lose,
+    six_rings,
+    with_standbys,
+)
 from tests.loader.world import PIN, World, plan
 
 SLOW_PIN = replace(PIN, load_s=20)
@@ -194,3 +203,22 @@ def test_a_further_model_is_no_outage_until_it_has_served():
     world.run(2)
     lose(world, "h3")
     assert world.problems()["no_ring"].startswith("model mini")
+
+
+@pytest.mark.parametrize("strategy", ["overlap", "swap"])
+def test_the_time_left_of_a_reload_ring_by_ring_follows_its_pace(strategy):
+    """Each drain takes 10 s, though no head can tell that beforehand."""
+    world, began, forecasts = six_rings(), {}, []
+
+    def hold_each_drain():
+        draining = world.routes(RingState.DRAINING)
+        busy = any(world.now < began.setdefault(ring, world.now) + 10 for ring in draining)
+        world["g1"].busy = busy or not draining
+
+    world.observers.append(hold_each_drain)
+    world.save(plan("b", SIX, strategy=strategy, rings_at_a_time=1))
+    world.run(12)
+    while progress := world.status().loads[-1].progress:
+        forecasts += [world.now + progress.left_s] if progress.left_s else []
+        world.run(1)
+    assert len(forecasts) > 30 and all(abs(at - world.now) < 5 for at in forecasts)

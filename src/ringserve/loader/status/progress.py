@@ -75,8 +75,8 @@ def progress(checks: LoadChecks, going: list[LiveRing]) -> LoadProgress:
         done *= len(hosts & review.fleet.agents.keys()) / len(hosts)
     elif phase == "placing":
         done, left_s = _placing(checks, rings, spent_s, from_disk="staging" not in began)
-        if live.within(RingState.WAITING) and (drains_s := _drains_left_s(checks, going)):
-            left_s = drains_s if drains_s <= LONGEST_FORECAST_S * len(going) else None
+        if live.within(RingState.WAITING):
+            left_s = _turns_left_s(checks, going, spent_s) or left_s
     else:
         done, left_s = _draining(checks, draining, spent_s)
     ends = [*began.values(), review.now][1:]
@@ -146,8 +146,12 @@ def _placing(
     return loaded, spent_s * (1 - loaded) / gained if gained > 0 and loaded < 1 else None
 
 
-def _drains_left_s(checks: LoadChecks, going: list[LiveRing]) -> float:
-    """Rings that change in turn each wait for their longest answer. That takes longest."""
+def _turns_left_s(checks: LoadChecks, going: list[LiveRing], spent_s: float) -> float | None:
+    """Rings that change in turn go by the pace so far. The first turn goes by the answers."""
+    noted = _noted(checks)
+    if going and (gone := noted.first("going", len(going)) - len(going)) > 0:
+        took_s: float = noted.first(("gone", gone), spent_s)
+        return max(0, took_s / gone * len(going) - (spent_s - took_s))
     review, times = checks.review, []
     for ring in going:
         if report := review.fleet.report(ring):
@@ -155,7 +159,8 @@ def _drains_left_s(checks: LoadChecks, going: list[LiveRing]) -> float:
             limit_s = drains.limit_s(review.state, ring) - drained_s
             times.append(max(0, min(report.tokens_left * report.lap_s, limit_s)))
     at_a_time = max(1, checks.live.load.plan.reload.rings_at_a_time)
-    return sum(sorted(times, reverse=True)[::at_a_time])
+    left_s = sum(sorted(times, reverse=True)[::at_a_time])
+    return left_s if left_s <= LONGEST_FORECAST_S * len(going) else None
 
 
 def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Estimate:
