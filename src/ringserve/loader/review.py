@@ -14,7 +14,7 @@ from ringserve.loader.fleet import Fleet, Node, Question
 from ringserve.loader.journal.journal import Journal
 from ringserve.loader.journal.live import LiveRing, MoveBegan
 from ringserve.loader.rollout.room import Room, Seen
-from ringserve.protocol.control import Unreachable, Verified, Verify
+from ringserve.protocol.control import RingState, Unreachable, Verified, Verify
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Phase, Progress
 from ringserve.protocol.plan.fit import Placed
@@ -149,6 +149,7 @@ class Review:
         silent = not heard_well and bool(fleet.silent(ring.hosts))
         # It may be the loader that is cut off from the head, so a gateway's word counts too.
         healthy = heard_well or any(ring.id in node.healthy for node in fleet.gateways.values())
+        is_placing = ring.state == RingState.PLACING and not silent
         health = self.deadlines("health", ring.id)
         return Seen(
             ring.id, frozenset(ring.all_hosts), ring.state,
@@ -157,6 +158,7 @@ class Review:
             healthy=healthy,
             dead=health.passed("silent", DEAD_S, holds=silent),
             broken=health.passed("unhealthy", BROKEN_S, holds=not healthy),
+            cramped=is_placing and any(stage and stage.awaits_room for stage in fleet.stages(ring)),
             placed=self.placed(ring),
         )  # fmt: skip
 

@@ -179,7 +179,7 @@ class _Rollout:
             return Advance(starting, RingState.PLACING)
         if ready and not self._must_wait_for_the_rest(ready):
             return Advance(ready, RingState.SERVING)
-        going = self._succeeded() or self._displaced()
+        going = self._succeeded() or self._displaced() or self._dead_in_the_way()
         return Advance(going, RingState.DRAINING) if going else None
 
     def _is_whole(self) -> bool:
@@ -309,6 +309,12 @@ class _Rollout:
         for ring in broken if any(blockers.values()) else ():
             self.checks.stuck(ring, "no other ring gives way while this one is out")
         return []
+
+    def _dead_in_the_way(self) -> list[Seen]:
+        """The old rings that keep memory from a new one, since a host that it avoids is silent."""
+        cramped = [ring for ring in self.own if ring.cramped and not self.held]
+        in_the_way = {old.id for ring in cramped for old in self._predecessors(ring)}
+        return [old for old in self.old if old.id in in_the_way and old.dead and old.broken]
 
     def _may_displace(self, ring: Seen, going: list[Seen], turns: int) -> bool:
         """A ring that answers gives way only to one that is undrained and verified, and only while

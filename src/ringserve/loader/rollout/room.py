@@ -34,6 +34,8 @@ class Seen:
     """One of its hosts has been silent for some time."""
     broken: bool = False
     """It has not been healthy for longer than a pause or a restart takes."""
+    cramped: bool = False
+    """A stage of it waits for other generations to give up device memory."""
     placed: Placed | None = field(default=None, compare=False)
 
     @property

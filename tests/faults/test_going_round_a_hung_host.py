@@ -3,10 +3,8 @@
 from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
-from tests.known.marks import given, known
 
 
-@known("the broken ring keeps its cache for `hung_s`")
 def test_a_load_that_goes_round_a_hung_host_does_not_wait_for_the_broken_ring_s_room(cluster):
     """`hung_s` outlasts the test's wait."""
     tables = {"stand_in": {"batch_ms": 1.2, "device_gb": 73}, "limits": {"hung_s": 3 * HANG_S}}
@@ -20,5 +18,5 @@ def test_a_load_that_goes_round_a_hung_host_does_not_wait_for_the_broken_ring_s_
         cluster.load(new, "--no-wait")
         until = now() + 20
         wait_for(lambda: state() != "placing" or now() > until, "generation 2")
-        given(state() != "failed")
+        assert state() != "failed"
         assert state() == "serving"
