@@ -1,6 +1,7 @@
 """A host that was given up comes back as a standby only of plans that had it."""
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.diff import on_running_hosts
@@ -114,3 +115,13 @@ def test_a_host_that_recovers_after_a_load_gets_no_stage_of_a_ring_that_does_not
     world["h2"].up = True
     world.run(140)
     assert not world["h2"].running()
+
+
+def test_a_returned_host_stands_by_for_another_model_that_shared_its_stand_in():
+    world = World("h1 h2 h3")
+    world.load(plan("a", {"east": "h1"}, "h3"))
+    world.load(replace(plan("z", {"west": "h2"}, "h3"), name="other"), beside=True)
+    pause(world, "h1", 20)
+    world.run(70)
+    lose(world, "h2", 20)
+    assert list(world["h1"].running().values()) == ["z"]

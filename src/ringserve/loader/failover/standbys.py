@@ -40,8 +40,9 @@ def dismiss_unplanned(review: Review) -> None:
     """Dismiss the hosts that no plan names any more, and that have no stages left to move."""
     state = review.state
     if state.given_up:
+        named = (host for host, _, _ in Spares(state).named)
         in_use = (ring.hosts for ring in state.rings())
-        for host in sorted(set(state.given_up).difference(Spares(state).named, *in_use)):
+        for host in sorted(set(state.given_up).difference(named, *in_use)):
             dismiss(review, host)
 
 

@@ -2,7 +2,7 @@
 
 - A ring's standbys are those that its plan names, in that order.
 - A host that was given up follows them, in the ring whose plan names it, and in every ring that
-  shares a standby with that one.
+  shares a standby with that one. The model's other generations do not count.
 - A host that was given up counts only once it has proved sound: see `failover.recovered`.
 
 No list is stored, so none can be out of date.
@@ -27,12 +27,12 @@ class Spares:
                 self._written |= {(number, ring.name): ring for ring in target.written.rings}
         # One that has come back may stand in for another in one generation, and not yet in all.
         moved = {*state.given_up, *map(state.replaced.get, state.given_up)}
-        self.named: dict[str, set[str]] = {}
-        """Those hosts that a plan names, each with the standbys of the rings that name it."""
-        for ring in self._written.values() if moved else ():
-            for host in filter(moved.__contains__, ring.hosts + ring.standby):
-                shared = ring.standby if host in ring.hosts else ()
-                self.named.setdefault(host, set()).update(shared)
+        self.named = [
+            (host, state.live[number], ring)
+            for (number, _), ring in (self._written.items() if moved else ())
+            for host in filter(moved.__contains__, ring.hosts + ring.standby)
+        ]
+        """Those hosts, with each load and written ring that names them."""
 
     def of(self, ring: LiveRing) -> tuple[str, ...]:
         """Its standbys, with those that are in use."""
@@ -57,8 +57,10 @@ class Spares:
             return ring.ring.standby
         freed = (
             host
-            for host, standbys in self.named.items()
-            if host not in ring.hosts
-            if host in written.hosts or not standbys.isdisjoint(written.standby)
+            for host, live, other in self.named
+            if host in other.hosts and host not in ring.hosts
+            if other is written or not set(other.standby).isdisjoint(written.standby)
+            if live.generation == ring.id.generation
+            or (live.lineage != ring.lineage and self._state.is_wanted(live))
         )
         return tuple(dict.fromkeys((*written.standby, *sorted(freed))))

@@ -141,7 +141,6 @@ class State(Struct):
     """Each host and generation that may have retired stages."""
     agents: dict[str, str] = {}
     gateways: dict[str, str] = {}
-    gateways_away: frozenset[str] = frozenset()
     sources: dict[tuple[NodeRole, str], str] = {}
     replaced: dict[str, str] = {}
     given_up: dict[str, str] = {}
@@ -194,7 +193,6 @@ class State(Struct):
         match record := entry.record:
             case records.JournalLost():
                 self.lost = True
-                self.gateways_away = frozenset()
                 self._note_loss(entry.at, promoted=record.promoted and not self.doubted)
                 for live in self.live.values():
                     self._doubt(live)
@@ -262,8 +260,6 @@ class State(Struct):
                 self.sources.pop((record.role, record.name), None)
                 if record.role == "agent":
                     self.leftovers = {each for each in self.leftovers if each[0] != record.name}
-                else:
-                    self.gateways_away -= {record.name}
             case records.RunsNoted():
                 self.runs |= {run.number: run for run in record.runs}
                 for number in record.dropped:
@@ -375,10 +371,6 @@ class State(Struct):
                     ring.newcomers += (name,)
                 if record.stranger and (role == "gateway" or name in ring.all_hosts):
                     ring.strays |= {(role, name)}
-        if role == "gateway":
-            self.gateways_away -= {name}
-        if record.away:
-            self.gateways_away |= {name}
         self.roster(role)[name] = record.address
         self.sources[role, name] = record.source
 
