@@ -90,6 +90,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Moving stages within a generation](decisions/moves.md) | 2027-01-06 | `loader` | In part: [sick hosts](decisions/sick-hosts.md) replaced when a host is given up |
 | [Replacing a live host without a pause](decisions/live-moves.md) | 2027-01-06 | `loader` | Stands |
 | [Swaps, drains and rollbacks](decisions/swaps-and-drains.md) | 2027-01-07 | `loader` | In part: [The intent](decisions/intent.md) replaced its rollbacks and restorations |
+| [One owner of a drain](decisions/one-owner-of-a-drain.md) | 2027-01-10 | `loader` | Stands |
 | [The store: taking over from a paused leader](decisions/store.md) | 2027-01-05 | `log` | In part: [One log](decisions/one-log.md) replaced its tables, and how a restore is noticed |
 | [Signed news](decisions/signed-news.md) | 2027-01-05 | `protocol` | In part: Only tombstones are merged: see [marks](decisions/marks.md) |
 | [What a loader's earlier keys may say](decisions/earlier-keys.md) | 2027-01-10 | `loader` | Stands |
@@ -116,7 +117,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The keys file is judged by its content](decisions/keys-file.md) | 2027-01-08 | `gateway` | Stands |
 | [Finding a conversation's cache from any gateway](decisions/routing-across-gateways.md) | 2027-01-06 | `gateway` | In part: Turns no longer move because of `drain_s`: see [drains and failover](decisions/drains-and-failover.md) |
 | [How long a request waits](decisions/waiting-for-progress.md) | 2027-01-06 | `gateway` | In part: [drains and failover](decisions/drains-and-failover.md) changed how long a broken ring holds its streams |
-| [What a gateway does while rings drain or are broken](decisions/drains-and-failover.md) | 2027-01-07 | `gateway` | Stands |
+| [What a gateway does while rings drain or are broken](decisions/drains-and-failover.md) | 2027-01-07 | `gateway` | In part: [the head](decisions/one-owner-of-a-drain.md) now ends a drain |
 | [No event loop waits for anything outside its process](decisions/event-loops.md) | 2027-01-07 | all | Stands |
 | [Streams that outlive their gateway](decisions/resumed-streams.md) | 2027-01-08 | `gateway` | Stands |
 | [The third copy of a stream's tokens is at its client](decisions/a-copy-at-the-client.md) | 2027-01-10 | `gateway` | Stands |
