@@ -18,6 +18,7 @@ from ringserve.proof.history import (
     UnloadCommand,
 )
 from ringserve.proof.oracle import Oracle
+from ringserve.protocol.plan.schema import Ring
 
 DISK_LOSSES = ("wipe", "old-disk", "power-loss")
 E = TypeVar("E", bound=Event)
@@ -70,8 +71,9 @@ class Facts:
 
         That is a host that an operator gave to `replace`, or once there has been a fault, one of
         the ring's standbys. A host of the plan becomes one only after its own stages have moved to
-        such a host. A ring that a later load has stopped returns with the takeovers that its model
-        had meanwhile. Nothing else may move a stage.
+        such a host, and then also for the rings that share a standby with its own. A ring that a
+        later load has stopped returns with the takeovers that its model had meanwhile. Nothing else
+        may move a stage.
         """
         at += self.slack.skew_s
         hosts = {each.new for each in self.replaces if each.at <= at}
@@ -79,12 +81,31 @@ class Facts:
             rings = (r for load in self.loads if load.generation == generation for r in load.rings)
             for each in (each for each in rings if each.name == ring and each.standby):
                 hosts.update(each.standby)
-                for (index, host), since in self._first_seen[generation, ring].items():
-                    if since <= at and host in hosts and index < len(each.stages):
-                        hosts.add(each.stages[index].host)
+                hosts.update(self._relieved(generation, each, at, hosts))
+                for number, other in self._sharing(generation, each):
+                    hosts.update(self._relieved(number, other, at, {*hosts, *other.standby}))
             if self._returned_at.get((generation, ring), math.inf) <= at:
                 hosts.update(self._heirs(generation, ring, at, hosts))
         return hosts
+
+    def _relieved(self, generation: int, ring: Ring, at: float, spares: set[str]) -> set[str]:
+        """The ring's hosts whose stages have been seen on one of the spares, or on such a host."""
+        found = set(spares)
+        for (index, host), since in self._first_seen[generation, ring.name].items():
+            if since <= at and host in found and index < len(ring.stages):
+                found.add(ring.stages[index].host)
+        return found - spares
+
+    def _sharing(self, generation: int, ring: Ring) -> list[tuple[int, Ring]]:
+        """The rings of this generation, and of other models, that name one of its standbys."""
+        return [
+            (load.generation, other)
+            for load in self.loads
+            if load.generation
+            if load.generation == generation or not self.is_of(generation, load.name)
+            for other in load.rings
+            if not set(other.standby).isdisjoint(ring.standby)
+        ]
 
     def _heirs(self, generation: int, ring: str, at: float, spares: set[str]) -> set[str]:
         """The standbys of the model's rings since then that had a host in common with this one."""
