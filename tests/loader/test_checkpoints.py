@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
-from tests.loader.scenes import EAST, PAIR, TWO, Answering, begin, loaded, roll_back, serving
-from tests.loader.world import PIN, plan, why
+from tests.loader.scenes import EAST, PAIR, TWO, Answering, begin, loaded, lose, roll_back, serving
+from tests.loader.world import PIN, World, plan, why
 
 
 def labels(world):
@@ -184,3 +184,18 @@ def test_a_comparison_says_whether_an_amendment_would_do_and_what_a_load_would_u
 
     assert compared(plan("a", TWO, drain_s=9)) == (True, "")
     assert compared(plan("b", EAST)) == (False, "drop ring west, which an amendment added")
+
+
+@pytest.mark.parametrize("standby", ["h3", ""])
+def test_a_load_that_waited_follows_a_takeover_only_to_a_standby_that_it_names(standby):
+    world = World()
+    world.load(plan("a", PAIR, "h3"))
+    world["h1"].slow_starts.add("b")
+    begin(world, plan("b", PAIR, "h3"))
+    waiting = world.begin(op.Wait(begin(world, plan("c", PAIR, standby), next=True).generation))
+    lose(world, "h2", 20)
+    world["h1"].slow_starts.clear()
+    if standby:
+        assert world.answer(waiting).generation == 3 and serving(world) == {("c", "h1", "h3")}
+    else:
+        assert "names host h2" in why(world.answer(waiting)) and weights(world) == {"b"}

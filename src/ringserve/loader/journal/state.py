@@ -485,7 +485,8 @@ class State(Struct):
             running = live.standing() if live else {}
             hosts = {name: each.ring.stage_hosts for name, each in running.items()}
             # A ring that is wanted and has yet to be added keeps the hosts that its plan names.
-            follows = {} if target in self.intent(ring).wanted() else left
+            intent = self.intent(ring)
+            follows = {} if target in (*intent.wanted(), intent.queued) else left
             return intents.moved(target, hosts, follows, replaces=replaces)
 
         live = self.live[ring.id.generation]

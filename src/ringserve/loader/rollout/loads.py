@@ -203,7 +203,9 @@ def _join(review: Review, request: operator.Save, live: LiveLoad) -> Saved:
         _set_share(review, request, live, request.share)
     intent = review.state.intent(live)
     if intent.queued and not request.next:  # Asked for again, it is to wait no longer.
-        _supersede(review, live.lineage, intents.load(intent, intent.queued), live.generation)
+        plan, _ = placements.as_placed(review, live.lineage, intent.queued.written)
+        target = replace(intent.queued, plan=plan)
+        _supersede(review, live.lineage, intents.load(intent, target), live.generation)
     try_again(review, live)
     return Saved(live.generation, joined=True)
 

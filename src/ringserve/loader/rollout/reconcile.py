@@ -11,7 +11,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from ringserve.loader.journal.intent import Intent, Target, load, settle
+from ringserve.loader.journal.intent import Intent, Target, settle
 from ringserve.loader.rollout.room import Room, Seen
 from ringserve.protocol.control import RingState
 from ringserve.protocol.plan.schema import Ring
@@ -73,7 +73,14 @@ class FailCanary:
     """The canary has failed before it served, or its amendment has."""
 
 
-Step = Add | Advance | FallBack | FailCanary | Intent
+@dataclass(frozen=True)
+class StartNext:
+    """The change before it has served or failed."""
+
+    target: Target
+
+
+Step = Add | Advance | FallBack | FailCanary | StartNext | Intent
 
 
 def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | None:
@@ -113,7 +120,7 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | N
                 return FailCanary()
         if step:
             return step
-    return load(intent, intent.queued) if intent.queued and not intent.under_way else None
+    return StartNext(intent.queued) if intent.queued and not intent.under_way else None
 
 
 def _fall_back(intent: Intent, rings: Sequence[Seen], checks: Checks) -> FallBack:

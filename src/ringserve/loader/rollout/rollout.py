@@ -6,16 +6,26 @@ from typing import assert_never
 from msgspec.structs import replace
 
 from ringserve.backends.registry import renewed
+from ringserve.loader.failover import placements
 from ringserve.loader.journal import generations, records
 from ringserve.loader.journal import intent as intents
 from ringserve.loader.journal.intent import Intent, Target
 from ringserve.loader.review import Review
 from ringserve.loader.rollout import ways_back
 from ringserve.loader.rollout.checks import Checks
-from ringserve.loader.rollout.reconcile import Add, Advance, FailCanary, FallBack, Step, reconcile
+from ringserve.loader.rollout.reconcile import (
+    Add,
+    Advance,
+    FailCanary,
+    FallBack,
+    StartNext,
+    Step,
+    reconcile,
+)
 from ringserve.loader.status.outlook import Outlook, outlook
 from ringserve.protocol.control import BY_LOADER, RingState
 from ringserve.protocol.operator import Change
+from ringserve.system.errors import RingserveError
 
 
 def advance(review: Review) -> dict[int, Outlook]:
@@ -63,10 +73,24 @@ def _take(review: Review, lineage: int, step: Step, checks: Checks) -> None:
             else:
                 journal.write(records.LoadStopped(failed, error, failed=True))
             journal.intend(lineage, intents.fail_canary(intent))
+        case StartNext():
+            _start_next(review, lineage, step.target)
         case Intent():
             journal.intend(lineage, ways_back.after_outcome(state, intent, step))
         case _:
             assert_never(step)
+
+
+def _start_next(review: Review, lineage: int, target: Target) -> None:
+    """It is placed as a load of this moment would be, since stages may have moved meanwhile."""
+    journal, intent = review.journal, review.state.intents[lineage]
+    try:
+        plan, _ = placements.as_placed(review, lineage, target.written)
+    except RingserveError as error:
+        journal.write(records.LoadStopped(target.generation, str(error), failed=True))
+        journal.intend(lineage, replace(intent, queued=None))
+    else:
+        journal.intend(lineage, intents.load(intent, replace(target, plan=plan)))
 
 
 def _fall_back(review: Review, lineage: int, step: FallBack, checks: Checks) -> None:
