@@ -5,10 +5,13 @@ import random
 import socket
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from unittest.mock import Mock
 
 import msgspec
 import pytest
+from cryptography.exceptions import InvalidTag
 
 from ringserve.host.agent.arrivals import Arrivals
 from ringserve.host.net._pump import (
@@ -35,6 +38,7 @@ pytestmark = pytest.mark.native
 RING, ROW_BYTES, SECRET = RingId(1, 2, "east"), 64, bytes(range(32))
 PREFIX = struct.Struct("<B??xIQ")
 CLOSED = "the other end closed it"
+SEEDS = int(os.environ.get("FUZZ_SEEDS", 600))
 
 
 @pytest.fixture
@@ -92,7 +96,7 @@ def mutate(draw, data):
 @pytest.mark.parametrize("secret", [None, SECRET], ids=["plain", "encrypted"])
 def test_mutated_bytes_end_a_link_in_good_order(secret):
     reasons = set()
-    for seed in range(600):
+    for seed in range(SEEDS):
         draw = random.Random(seed)
         data, frames = recorded(draw, secret)
         if seed < 20:
@@ -164,22 +168,44 @@ def test_a_backlog_that_the_kernel_does_not_report_counts_as_none():
         assert backlog_bytes(refuses_like_gvisor) == 0
 
 
-def test_a_lent_record_stays_as_it_was_until_it_has_been_read():
-    """One kernel hands the writer's own pages to the reader, however late that reads them."""
+@pytest.fixture
+def tcp_pairs():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
         near = [socket.create_connection(listener.getsockname()) for _ in range(MAX_SOCKETS)]
         far = [listener.accept()[0] for _ in near]
-    writer, reader = (
-        Writer(tuple(near), encrypting(SECRET)),
-        Reader(tuple(far), decrypting(SECRET), 1),
-    )
-    draw = random.Random(0)
-    for burst in [64, 1, 7, 30, 9, 64, 23, 24]:
-        bodies = [draw.randbytes(draw.choice([100, 33_000, 33_000, 40_000])) for _ in range(burst)]
+    yield tuple(near), tuple(far)
+    for sock in near + far:
+        sock.close()
+
+
+@pytest.mark.parametrize("forges", [False, True], ids=["honest", "forged receipts"])
+@pytest.mark.parametrize("seed", range(SEEDS // 200))
+def test_a_lent_record_arrives_as_it_was_written_or_not_at_all(tcp_pairs, seed, forges):
+    """One kernel hands the writer's own pages to the reader, however late that reads them."""
+
+    def cross(count):
+        bodies = [draw.randbytes(draw.choice([100, 32_767, 32_768, 40_000])) for _ in range(count)]
         for body in bodies:
             writer.write((LAST_ROWS, False, 1, body))
         for body in bodies:
             assert reader.read(lambda *_: memoryview(bytearray(40_000)), None, None)[3] == body
-    for sock in near + far:
-        sock.close()
+
+    (near, far), draw = tcp_pairs, random.Random(seed)
+    writer, reader = Writer(near, encrypting(SECRET)), Reader(far, decrypting(SECRET), 1)
+    for _ in range(8):
+        cross(draw.randint(1, 80))
+    if forges:
+        far[0].sendall(draw.randbytes(1000))
+        with suppress(InvalidTag, OSError):
+            cross(80)
+
+
+def test_the_largest_records_cross_between_two_threads(tcp_pairs):
+    near, far = (each[:4] for each in tcp_pairs)
+    writer, reader = Writer(near, encrypting(SECRET)), Reader(far, decrypting(SECRET), 1)
+    bodies = [random.Random(seed).randbytes(MAX_RECORD_BYTES) for seed in range(7)] * 10
+    with ThreadPoolExecutor(1) as thread:
+        thread.map(writer.write, [(LAST_ROWS, False, 1, body) for body in bodies])
+        room = memoryview(bytearray(MAX_RECORD_BYTES))
+        assert [bytes(reader.read(lambda *_: room, None, None)[3]) for _ in bodies] == bodies
