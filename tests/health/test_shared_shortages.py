@@ -204,23 +204,35 @@ def test_a_host_is_no_standby_until_its_disk_answers_again():
     assert "h3" in spares(world)
 
 
-@pytest.mark.parametrize(("silent_s", "hosts"), [(100, HOSTS), (125, "h7 h2 h3 h4")])
-def test_a_standby_that_shares_the_shortage_takes_over_only_from_a_host_long_gone(silent_s, hosts):
+def test_starved_hosts_that_fall_silent_in_turn_spend_no_standby():
     world = loaded()
     starve(world, f"{HOSTS} h7")
-    lose(world, "h1", silent_s)
+    for host, silent_s in ("h2", 5), ("h1", 25), ("h3", 14), ("h1", 40):
+        lose(world, host, silent_s)
+        world[host].up = True
+        world.run(6)
+    assert in_force(world) == UNMOVED
+
+
+@pytest.mark.parametrize(("silent_s", "hosts"), [(100, HOSTS), (130, "h7 h2 h3 h4")])
+def test_a_standby_that_keeps_falling_silent_too_takes_over_from_a_host_long_gone(silent_s, hosts):
+    world = loaded()
+    starve(world, f"{HOSTS} h7")
+    world["h1"].up = False
+    for _ in range(silent_s // 10):
+        lose(world, "h7", 4)
+        world["h7"].up = True
+        world.run(6)
     assert in_force(world)[1] == hosts
 
 
-def test_a_starved_host_that_the_loader_still_hears_is_not_taken_over():
+@pytest.mark.parametrize("fault", ["cut off", "hung"])
+def test_a_real_fault_among_starved_hosts_that_all_report_on_time_has_10_s(fault):
     world = loaded()
-    starve(world, HOSTS)
-    world["h3"].stage_state = "hung"
-    world.run(60)
-    assert in_force(world) == UNMOVED
-    starve(world, HOSTS, False)
-    world.run(20)
-    assert in_force(world) == (1, "h1 h2 h7 h4"), "it has outlasted the shortage"
+    starve(world, f"{HOSTS} h7")
+    FAULTS[fault](world)
+    world.run(11)
+    assert in_force(world) == (1, "h1 h2 h7 h4")
 
 
 @pytest.mark.parametrize("stall_s", [0.05, 0.2])

@@ -6,7 +6,7 @@
   A process that has ended gets `RESTART_S` to come back first. `sickness` finds milder faults.
 - Bad links point to the hosts that several of them have in common, and a lone one to both its ends.
 - A stop counts at once only if most other hosts are sound: not starved, slow or starting.
-- While most hosts are starved, only stops count, and only once a takeover seems likely to help.
+- While most hosts are starved, only stops count. If they fall silent in turn, only very long ones.
 - A head has the most work, so it suffers first in any overload. Trouble that the head before it had
   too, and has outlived, is the load's doing.
 """
@@ -20,7 +20,7 @@ from itertools import pairwise
 from ringserve.host.health.links import Link, links, row_links
 from ringserve.host.health.usual import SAMPLE_S
 from ringserve.loader.failover.sickness import Place, Sample, Slowness, Stalls
-from ringserve.protocol.control import SILENT_S, StageStatus
+from ringserve.protocol.control import StageStatus
 from ringserve.protocol.health import RESTART_S, Neighbour
 from ringserve.protocol.plan.schema import Ring
 from ringserve.rows import PROBE_ROWS
@@ -47,7 +47,7 @@ A host that was starved has as long to catch up."""
 DOUBT_S = 9.0
 """Beside hosts that are not sound, a stop counts only after this long."""
 SHORTAGE_S = 120.0
-"""In a shortage they may stop for this long, if the host still lives or the standbys share it."""
+"""The same, while a shortage keeps silencing other hosts too, which then come back."""
 REPEAT_S = 60.0
 """Trouble at a new head this soon after trouble at the last one has the same cause."""
 KEEP_STOPPING = "rows keep stopping there"
@@ -108,6 +108,7 @@ class Judge:
         """For `status`. Those of the last review that were kept from causing a move."""
         self.stalls = Stalls()
         self._starved_at: dict[str, float] = {}
+        self._away_at: dict[str, float] = {}
         self._heads_trouble: dict[tuple[str, bool], float] = {}
         """When each head of the ring last had a stop, or with False only stalls."""
         self._ring: Ring | None = None
@@ -131,12 +132,14 @@ class Judge:
         if not self._ring or self._ring.stages != ring.stages:
             self._moved(ring)
         self._starved_at |= dict.fromkeys(evidence.starved, now)
-        starved = set(filter(self.was_starved, self._starved_at))
+        hosts = (*ring.hosts, *ring.standby)
+        self._away_at |= {host: now for host in hosts if self._is_away(host, evidence)}
         stops, stalling = self._stops(evidence)
-        if len(starved) > max(1, len(ring.hosts) / 2):
+        lasted_s = {each: self._lasted("stop", each.hosts) for each in stops}
+        starved = set(filter(self.was_starved, self._starved_at))
+        if len(starved) > 1 and 2 * len(starved.intersection(ring.hosts)) > len(ring.hosts):
             self._forget_sickness()
-            is_shared = bool(ring.standby) and starved >= set(ring.standby) - set(ring.hosts)
-            return [each for each in stops if self._outlasts_shortage(each, evidence, is_shared)]
+            return [each for each in stops if lasted_s[each] >= self._shortage_s(each, evidence)]
         self.stalls.observe(stalling, _stalled_s(evidence), now)
         if now >= self._sampled_at + SAMPLE_S:
             self._sampled_at = now
@@ -144,7 +147,7 @@ class Judge:
         named = {host for each in stops for host in each.hosts}
         found = stops
         if self._is_in_doubt(evidence, named):
-            found = [each for each in stops if self._lasted("stop", each.hosts) >= DOUBT_S]
+            found = [each for each in stops if lasted_s[each] >= DOUBT_S]
         for other in (*self._stalled(ring), *self._slow):
             if named.isdisjoint(other.hosts):
                 named.update(other.hosts)
@@ -155,13 +158,17 @@ class Judge:
         """Lately. It knows of the ring's standbys too."""
         return self._now < self._starved_at.get(host, -math.inf) + CALM_S
 
-    def _outlasts_shortage(self, stop: Suspicion, evidence: Evidence, is_shared: bool) -> bool:
-        """A takeover helps if the host has hung up, or is silent and a standby is better off."""
-        host = stop.hosts[0]
-        lasted_s = self._lasted("stop", stop.hosts)
-        silent_s = 0 if host in evidence.in_contact else self._lasted("silent", host) + SILENT_S
-        is_lost = silent_s >= DOUBT_S and not is_shared
-        return host in evidence.hung_up or is_lost or lasted_s >= SHORTAGE_S
+    def _is_away(self, host: str, evidence: Evidence) -> bool:
+        is_silent = host not in evidence.in_contact and host not in evidence.hung_up
+        return is_silent and self.was_starved(host)
+
+    def _shortage_s(self, stop: Suspicion, evidence: Evidence) -> float:
+        """For how long a shortage could explain a stop. No starved host hangs up."""
+        if stop.hosts[0] in evidence.hung_up:
+            return 0
+        back = (host for host in evidence.starved if host not in stop.hosts)
+        is_shared = any(self._now < self._away_at.get(host, -math.inf) + REPEAT_S for host in back)
+        return SHORTAGE_S if is_shared else DOUBT_S
 
     def _is_in_doubt(self, evidence: Evidence, stopped: set[str]) -> bool:
         head = evidence.ring.head
@@ -195,6 +202,8 @@ class Judge:
                 pairwise(self._ring.stage_hosts), pairwise(ring.stage_hosts), strict=True
             ):
                 self._link_costs.succeed(old, new)
+            for host in set(self._ring.hosts) - set(ring.hosts):
+                self._away_at.pop(host, None)  # It had a fault of its own.
         self._ring = ring
         self._forget_sickness()
 
