@@ -71,7 +71,8 @@ static void by_row(const Model *model, const Step *step, int64_t rows, int64_t t
         case NORM: norm(model, step, row); break;
         case GATHER: gather(model, step, row); break;
         case COMBINE: combine(model, step, row); break;
-        case NARROW: to_operands(step->target + row * size / 2, step->source + row * size, size, 1);
+        case NARROW:
+            to_operands(step->target + (row * size >> PACKS), step->source + row * size, size, 1);
         }
 }
 
@@ -190,7 +191,7 @@ static PyObject *narrow_all(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "w*", &halves))
         return NULL;
     for (Half *half = halves.buf, *end = half + COUNT(halves, Half); half < end; half++)
-        *half = narrow(from_bits((uint32_t)*half << 16));
+        *half = narrow(from_bits((uint32_t)*half << 16)) >> 16;
     RELEASE(&halves);
     return Py_NewRef(Py_None);
 }

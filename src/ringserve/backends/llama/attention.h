@@ -5,8 +5,7 @@
  * dimensions, and a word of values has two rows.
  */
 
-#define TILE_QUERIES (WIDTH == 16 ? 6 : 2)
-#define TILE_VECTORS 4
+#define TILE_QUERIES 6
 #define TILE_WORDS (TILE_VECTORS * WIDTH)
 
 /* The words of one head's keys in a block, or of its values. */
@@ -34,7 +33,7 @@ INLINE uint32_t store_values(const Model *model, Operand *values, const float *x
     }
     uint32_t is_second = offset % 2;
     _Pragma("omp simd reduction(+ : sum)") for (int at = 0; at < size; at++) {
-        uint32_t own = narrow(x[at]), old = values[at], low = is_second ? old & 0xffff : own;
+        uint32_t own = narrow(x[at]) >> 16, old = values[at], low = is_second ? old & 0xffff : own;
         uint32_t word = low | (is_second ? own << 16 : old & 0xffff0000);
         uint32_t alone = term(low, key + at * KEY_STEP);
         sum += is_second ? term(word, key + at * KEY_STEP) - alone : alone;
@@ -61,7 +60,8 @@ static void store(const Model *model, const Step *step, int64_t row) {
         float *key = x + (model->heads + head) * size, *value = key + model->key_heads * size;
         Operand *keys = keys_in(model, step, block, head), *words = (Operand *)key;
         int count = size >> model->pairs;
-        to_operands(words, key, size, model->pairs);
+        if (model->pairs)
+            to_pairs(words, key, size);
         for (int at = 0; at < count; at++)
             keys[at * LANES + offset] = words[at];
         uint32_t sum =
@@ -94,30 +94,24 @@ INLINE const Operand *block_of(const Queries *queries, int64_t index) {
     return keys_in(model, queries->step, block, queries->key_head + values * model->key_heads);
 }
 
-INLINE void add_vectors(Floats *sums, uint32_t operand, const Words *right, int pairs) {
-    UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
-        sums[vector] = add_product(sums[vector], operand, right[vector], pairs);
-}
-
 /* Compute the scores of `TILE_WORDS` positions. Blocks are scattered, so the processor cannot guess
  * the next ones. A pass that `checks` may be the first to read them, and fetches them ahead. */
 INLINE void score(Queries *queries, int64_t first, int count, int pairs, int checks) {
-    int64_t words = queries->model->head_size >> pairs;
+    int64_t size = queries->model->head_size, words = size >> pairs;
     const Operand *keys[TILE_VECTORS], *ahead[TILE_VECTORS];
     Floats sums[TILE_QUERIES][TILE_VECTORS] = {0};
     Words terms[TILE_VECTORS] = {0};
     UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++) {
-        int64_t block = first / LANES + vector * WIDTH / LANES;
-        keys[vector] = block_of(queries, MIN(block, queries->blocks - 1)) + vector * WIDTH % LANES;
-        ahead[vector] = block_of(queries, MIN(block + TILE_WORDS / LANES,
-                                              queries->blocks + vector * WIDTH / LANES));
+        uint64_t position = first + vector * WIDTH, block = position / LANES;
+        keys[vector] = block_of(queries, MIN(block, queries->blocks - 1)) + position % LANES;
+        ahead[vector] = block_of(queries, block + MIN(4, queries->blocks));
     }
-    Words places = keys_from(0), right[TILE_VECTORS];
+    Words places = keys_from(first % LANES), right[TILE_VECTORS];
     for (int64_t at = 0; at < words; at++, places += LANES * KEY_STEP) {
         UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
             right[vector] = *(const Words *)(keys[vector] + at * LANES);
-        UNROLLED (int query = 0; query < count; query++)
-            add_vectors(sums[query], queries->operands[at * TILE_QUERIES + query], right, pairs);
+        add_products(sums, queries->operands + at * step_words(pairs), size, count, right,
+                     TILE_VECTORS, pairs);
         UNROLLED (int vector = 0; vector < TILE_VECTORS * checks; vector++) {
             __builtin_prefetch(ahead[vector] + at * LANES);
             terms[vector] += terms_of(right[vector], places + vector * WIDTH % LANES * KEY_STEP);
@@ -159,6 +153,7 @@ APART float soften(const Model *model, float *scores, int64_t length) {
 INLINE void mix(Queries *queries, int64_t first, int count, int pairs, int checks) {
     int64_t size = queries->model->head_size, blocks = queries->blocks, starts[TILE_VECTORS];
     const Operand *weights = (Operand *)queries->scores;
+    int64_t stride = queries->stride;
     Floats sums[TILE_QUERIES][TILE_VECTORS] = {0};
     UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
         starts[vector] = MIN(first + vector * WIDTH, size - WIDTH);
@@ -167,20 +162,20 @@ INLINE void mix(Queries *queries, int64_t first, int count, int pairs, int check
         const Operand *ahead = block_of(queries, blocks + block + 2);
         int64_t row = block * LANES, end = MIN(row + LANES, queries->lengths[count - 1]), at = 0;
         Words terms = {0};
-        for (; row < end; row += 1 + pairs, at += size, weights++) {
+        for (; row < end; row += 1 + pairs, at += size, weights += step_words(pairs)) {
             Words places = keys_from((LANES * size >> pairs) + at), right[TILE_VECTORS];
             UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
                 right[vector] = *(const Words *)(values + at + starts[vector]);
             if (__builtin_expect(row + pairs < queries->lengths[0], 1))
-                UNROLLED (int query = 0; query < count; query++)
-                    add_vectors(sums[query], weights[query * queries->stride], right, pairs);
+                add_products(sums, weights, stride, count, right, TILE_VECTORS, pairs);
             else
                 UNROLLED (int query = count; query--;) {
                     if (queries->lengths[query] <= row)
                         break;
                     UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
                         right[vector] &= pairs && queries->lengths[query] == row + 1 ? 0xffff : ~0u;
-                    add_vectors(sums[query], weights[query * queries->stride], right, pairs);
+                    add_products(sums + query, weights + query * stride, 0, 1, right, TILE_VECTORS,
+                                 pairs);
                 }
             UNROLLED (int vector = 0; vector < TILE_VECTORS * checks; vector++) {
                 __builtin_prefetch(ahead + at + starts[vector]);
@@ -223,7 +218,7 @@ APART int attend(const Model *model, const Step *step, Run run, int64_t key_head
     int64_t stride = (blocks + TILE_VECTORS) * LANES, total = (run.end - run.first) * group;
     /* 3 MiB of stack at the longest context that config.py allows. */
     _Alignas(64) float scores[TILE_QUERIES * stride];
-    Operand operands[TILE_QUERIES * size], own[size];
+    Operand operands[TILE_QUERIES * size];
     uint32_t chain[blocks];
     Queries queries = {model, step, chain, key_head, blocks, operands, scores, .stride = stride};
     uint32_t block = model->slots[run.first] / LANES;
@@ -237,9 +232,8 @@ APART int attend(const Model *model, const Step *step, Run run, int64_t key_head
         for (int query = 0; query < count; query++) {
             int64_t row = run.first + (first + query) / group;
             int64_t at = (key_head * group + (first + query) % group) * size;
-            to_operands(own, step->source + row * step->inputs + at, size, model->pairs);
-            for (int64_t word = 0; word < size >> model->pairs; word++)
-                operands[word * TILE_QUERIES + query] = own[word];
+            const float *own = step->source + row * step->inputs + at;
+            to_operands(operands + query * size, own, size, model->pairs);
             queries.targets[query] = step->target + row * step->outputs + at;
             queries.lengths[query] = model->positions[row] + 1;
         }

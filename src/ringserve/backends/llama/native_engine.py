@@ -80,7 +80,7 @@ class NativeEngine:
         places, shares, tiles = (np.zeros((choices, words), np.uint32) for words in (1, 1, 3))
         positions, slots, lasts, others = np.zeros((4, 2 * MAX_BATCH_ROWS), np.uint32)
         sources = self._normed, self._mixed, self._inner, self._gathered, self._gathered_inner
-        self._narrowed = aligned_empty((max(each.size for each in sources) // 2,), np.float32)
+        self._narrowed = aligned_empty((max(each.size for each in sources),), np.float32)
         self._model = np.array(
             [
                 *map(self._address, (positions, slots, lasts, others, cache.parents, rotary)),
@@ -204,9 +204,9 @@ class NativeEngine:
     ) -> Iterator[Steps]:
         matrix, sums = _summed(weights, name)
         if self._config.bf16 and matrix.itemsize == 2:
-            pairs = self._narrowed[: source.size // 2].reshape(len(source), -1)
-            yield self._step(Operation.NARROW, source, pairs, matrix, routed=routed)
-            source = pairs
+            narrowed = self._narrowed[: source.size].reshape(source.shape)
+            yield self._step(Operation.NARROW, source, narrowed, matrix, routed=routed)
+            source = narrowed
         yield self._step(
             operation, source, target, matrix, sums, weights.get(f"{name}_bias"), routed
         )

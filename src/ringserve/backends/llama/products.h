@@ -42,33 +42,25 @@ INLINE Floats from_fp8(Words words, int byte) {
     return (Floats)((Words)((Signed)(words << (24 - 8 * byte)) >> 4) & 0x87f00000);
 }
 
-INLINE void add_input(Floats sums[][2], const Operand *x, int64_t inputs, int rows, Floats first,
-                      Floats second, int pairs) {
-    UNROLLED (int row = 0; row < rows; row++) {
-        sums[row][0] = add_product(sums[row][0], x[row * inputs], (Words)first, pairs);
-        sums[row][1] = add_product(sums[row][1], x[row * inputs], (Words)second, pairs);
-    }
-}
-
 /* Compute a vector of each half of a panel. The last two arguments are constants wherever this is
  * inlined, so the sums are registers. A caller that ignores the checksum does not pay for it. */
-INLINE void product_vectors(Floats sums[][2], const Step *step, const Operand *x, Reader *reader,
-                            int rows, int layout) {
-    int64_t inputs = step->inputs;
-    for (const Operand *end = x + inputs; x < end;) {
-        Words words = next_vector(reader);
+INLINE void product_vectors(Floats sums[][TILE_VECTORS], const Step *step, const Operand *x,
+                            int64_t words, Reader *reader, int rows, int layout) {
+    for (const Operand *end = x + words; x < end;) {
+        Words first = next_vector(reader), second = layout == HALVES ? first : next_vector(reader);
         if (layout == HALVES)
-            add_input(sums, x++, inputs, rows, low_halves(words), high_halves(words), 0);
-        else if (layout != QUARTERS)
-            add_input(sums, x++, inputs, rows, (Floats)words, (Floats)next_vector(reader),
-                      layout == PAIRS);
-        else {
-            Floats scales[] = {(Floats)words, (Floats)next_vector(reader)};
-            for (const Operand *group_end = x + step->group; x < group_end;) {
-                words = next_vector(reader);
-                UNROLLED (int byte = 0; byte < 2; byte++)
-                    add_input(sums, x++, inputs, rows, from_fp8(words, byte) * scales[0],
-                              from_fp8(words, 2 + byte) * scales[1], 0);
+            first = (Words)low_halves(first), second = (Words)high_halves(second);
+        if (layout != QUARTERS) {
+            add_products(sums, x, words, rows, (Words[]){first, second}, 2, layout == PAIRS);
+            x += step_words(layout == PAIRS);
+            continue;
+        }
+        for (const Operand *group_end = x + step->group; x < group_end;) {
+            Words bytes = next_vector(reader);
+            UNROLLED (int byte = 0; byte < 2; byte++) {
+                Words scaled[] = {(Words)(from_fp8(bytes, byte) * (Floats)first),
+                                  (Words)(from_fp8(bytes, 2 + byte) * (Floats)second)};
+                add_products(sums, x++, words, rows, scaled, 2, 0);
             }
         }
     }
@@ -91,14 +83,15 @@ APART void finish(const Step *step, int64_t panel, int64_t first, int rows, floa
 
 INLINE int product_tile(const Step *step, int64_t panel, int64_t first, Ahead *ahead, int rows,
                         int layout) {
-    const Operand *x = (Operand *)step->source + first * step->inputs;
+    int64_t words = step->inputs >> (layout == PAIRS && PACKS);
+    const Operand *x = (Operand *)step->source + first * words;
     const Operand *weights = (Operand *)step->weights + panel * step->panel_bytes / 4;
     _Alignas(64) float results[TILE_ROWS][PANEL];
     Reader reader = {.ahead = *ahead};
     for (int start = 0; start < LANES; start += WIDTH) {
-        Floats sums[TILE_ROWS][2] = {0};
+        Floats sums[TILE_ROWS][TILE_VECTORS] = {0};
         reader.words = weights + start, reader.keys = keys_from(start);
-        product_vectors(sums, step, x, &reader, rows, layout);
+        product_vectors(sums, step, x, words, &reader, rows, layout);
         UNROLLED (int row = 0; row < rows; row++) {
             *(Floats *)(results[row] + start) = sums[row][0];
             *(Floats *)(results[row] + LANES + start) = sums[row][1];

@@ -17,10 +17,19 @@
 #define WIDTH 4
 #endif
 
+/* Whether the left operands of BF16 products lie in pairs. Without the instruction they are rounded
+ * alike but stay in float32, which saves widening them for each use. */
+#ifdef __AVX512BF16__
+#define PACKS 1
+#else
+#define PACKS 0
+#endif
+
 #ifdef FUSED
 #include <immintrin.h>
 #endif
 
+#define TILE_VECTORS (WIDTH == 16 ? 4 : 2) /* The most right operands of one step. */
 #define APART static __attribute__((noinline))
 #define UNROLLED _Pragma("GCC unroll 16") for
 
@@ -39,24 +48,35 @@ INLINE float from_bits(uint32_t bits) { return (Word){.bits = bits}.value; }
 
 INLINE uint32_t to_bits(float value) { return (Word){.value = value}.bits; }
 
-/* Round to the nearest BF16 number, and to the even one in a tie. Below 2^-56, give zero. */
-INLINE Half narrow(float value) {
+/* Round to the nearest BF16 number, and to the even one in a tie. Below 2^-56, give zero.
+ * The result is the bits of a float32. */
+INLINE uint32_t narrow(float value) {
     uint32_t bits = to_bits(value), size = bits & 0x7fffffff;
     uint32_t rounded = size > 0x7f800000 ? 0x7fc00000 : bits + 0x7fff + (bits >> 16 & 1);
-    return (size < to_bits(0x1p-56f) ? 0 : rounded) >> 16;
+    return size < to_bits(0x1p-56f) ? 0 : rounded & 0xffff0000;
 }
 
-/* Make operands of `count` numbers, a multiple of 16. They may take the numbers' own place. */
-INLINE void to_operands(void *operands, const float *numbers, int64_t count, int pairs) {
-    if (!pairs && operands != numbers)
-        memcpy(operands, numbers, count * sizeof *numbers);
-    for (int64_t at = 0; pairs && at < count; at += 16) {
+/* Round `count` numbers, a multiple of 16, into pairs. Those may take the numbers' own place. */
+INLINE void to_pairs(void *pairs, const float *numbers, int64_t count) {
+    for (int64_t at = 0; at < count; at += 16) {
         uint16_t halves[16];
         _Pragma("omp simd simdlen(16)") for (int lane = 0; lane < 16; lane++)
-            halves[lane] = narrow(numbers[at + lane]);
-        memcpy((Half *)operands + at, halves, sizeof halves);
+            halves[lane] = narrow(numbers[at + lane]) >> 16;
+        memcpy((Half *)pairs + at, halves, sizeof halves);
     }
 }
+
+/* Likewise, make left operands in either precision. */
+INLINE void to_operands(void *operands, const float *numbers, int64_t count, int pairs) {
+    if (pairs && PACKS)
+        to_pairs(operands, numbers, count);
+    else if (pairs || operands != numbers)
+        _Pragma("omp simd") for (int64_t at = 0; at < count; at++)
+            ((Operand *)operands)[at] = pairs ? narrow(numbers[at]) : to_bits(numbers[at]);
+}
+
+/* How many words of a left operand one step takes. */
+INLINE int step_words(int pairs) { return pairs && !PACKS ? 2 : 1; }
 
 INLINE Floats fused(Floats left, Floats right, Floats sums) {
 #ifdef FUSED
@@ -72,17 +92,23 @@ INLINE Floats low_halves(Words words) { return (Floats)(words << 16); }
 
 INLINE Floats high_halves(Words words) { return (Floats)(words & 0xffff0000); }
 
-INLINE Floats add_product(Floats sums, uint32_t operand, Words right, int pairs) {
-    Words left = (Words){0} + operand;
-    if (!pairs)
-        return fused((Floats)left, (Floats)right, sums);
-#ifdef __AVX512BF16__
-    __asm__("vdpbf16ps %2, %1, %0" : "+v"(sums) : "v"(right), "v"(left));
-    return sums;
-#else
-    sums = fused(high_halves(left), high_halves(right), sums);
-    return fused(low_halves(left), low_halves(right), sums);
+/* One step of a tile of sums: each of `rows` left operands, `stride` apart, by each right one. */
+INLINE void add_products(Floats sums[][TILE_VECTORS], const Operand *left, int64_t stride, int rows,
+                         const Words *right, int vectors, int pairs) {
+    UNROLLED (int half = step_words(pairs) - 1; half >= 0; half--)
+        UNROLLED (int row = 0; row < rows; row++)
+            UNROLLED (int vector = 0; vector < vectors; vector++) {
+                Floats own = (Floats)((Words){0} + left[row * stride + half]);
+                Floats other = (Floats)right[vector], *sum = &sums[row][vector];
+                if (step_words(pairs) == 2)
+                    other = half ? high_halves(right[vector]) : low_halves(right[vector]);
+#if PACKS
+                if (pairs)
+                    __asm__("vdpbf16ps %2, %1, %0" : "+v"(*sum) : "v"(other), "v"(own));
+                else
 #endif
+                    *sum = fused(own, other, *sum);
+            }
 }
 
 INLINE Words lane_numbers(void) {
