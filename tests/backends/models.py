@@ -150,6 +150,14 @@ TEXTS = [
 ]
 
 
+def rounded(numbers, dtype):
+    """Some versions of `ml_dtypes` round to BF16 by way of float32, and so get other weights."""
+    if dtype == "bfloat16":
+        fractions, powers = np.frexp(numbers)
+        numbers = np.ldexp(np.rint(fractions * 256), powers - 8)
+    return numbers.astype(dtype)
+
+
 def tiny_model(folder, seed=0, dtype="bfloat16", shards=1, **changes):
     """Write three layers of random weights, with a token for each byte."""
     tokenizers = pytest.importorskip("tokenizers")
@@ -180,7 +188,7 @@ def tiny_model(folder, seed=0, dtype="bfloat16", shards=1, **changes):
     index = {}
     for file in dict.fromkeys(weight_map.values()):
         tensors = {
-            name: random.normal("norm" in name, 0.15, shape).astype(dtype)
+            name: rounded(random.normal("norm" in name, 0.15, shape), dtype)
             for name, shape in shapes.items()
             if weight_map[name] == file
         }
