@@ -123,10 +123,14 @@ def measure(system, reference, seed, counts):
         system.together(list(islice(short, streams)), 8)
     figures = {}
     for streams in counts:
+        psutil.cpu_times_percent(percpu=True)
         answers = system.together(prompts := list(islice(short, streams)), ANSWER_TOKENS)
         start = answers[0].times[0] if streams == 1 else min(answer.sent for answer in answers)
         tokens = streams * ANSWER_TOKENS - (streams == 1)
         figures[streams] = round(tokens / (max(each.times[-1] for each in answers) - start), 1)
+    shares = psutil.cpu_times_percent(percpu=True)
+    for kind in "idle", "steal":  # Percentages, with the last number of streams.
+        figures[kind] = round(sum(getattr(shares[core], kind) for core in CORES) / len(CORES))
     long = system.ask(next(prompts_from(reference.tokenizer, Random(~seed * 99), 2000)), 2)
     figures["first_s"] = round(long.times[0] - long.sent, 2)
     return figures, list(zip(prompts, answers, strict=True))
