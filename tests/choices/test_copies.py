@@ -47,8 +47,9 @@ def test_the_rest_is_exact_after_any_event_with_any_part_of_the_copy(tiny, tmp_p
 def test_a_resumed_stream_extends_the_copy_for_the_next_loss(tiny, tmp_path):
     first = streamed(tiny, tmp_path)
     _, rest = resumed(tiny, tmp_path, first, 12, first.copy(12))
-    other, _ = resumed(tiny, tmp_path, first, 32, f"{first.copy(12)} {rest.copy(20)}")
-    assert other.opens[-1].generated >= 32 - MOST_BEHIND
+    had = len(first.events) - 3
+    other, _ = resumed(tiny, tmp_path, first, had, f"{first.copy(12)} {rest.copy(had - 12)}")
+    assert other.opens[-1].generated >= BODY["max_tokens"] - 3 - MOST_BEHIND
 
 
 def changed(piece):
@@ -58,17 +59,19 @@ def changed(piece):
 @pytest.mark.parametrize("damage", [changed, lambda piece: piece[:-3], lambda _: "é", lambda _: ""])
 def test_a_copy_counts_only_up_to_its_first_damaged_piece(tiny, tmp_path, damage):
     first = streamed(tiny, tmp_path)
-    pieces = first.copy(35).split()
-    sound, _ = resumed(tiny, tmp_path, first, 35, " ".join(pieces[:2]))
+    had = len(first.events) - 3
+    pieces = first.copy(had).split()
+    sound, _ = resumed(tiny, tmp_path, first, had, " ".join(pieces[:2]))
     pieces[2] = damage(pieces[2])
-    other, _ = resumed(tiny, tmp_path, first, 35, " ".join(pieces))
+    other, _ = resumed(tiny, tmp_path, first, had, " ".join(pieces))
     assert other.opens[-1].generated == sound.opens[-1].generated > 0
 
 
 @pytest.mark.parametrize("whose", [{"tenant": "other"}, {"body": BODY | {"max_tokens": 41}}])
 def test_the_copy_of_another_tenant_or_request_is_ignored(tiny, tmp_path, whose):
     first, foreign = streamed(tiny, tmp_path), streamed(tiny, tmp_path, **whose)
-    other, _ = resumed(tiny, tmp_path, first, 35, foreign.copy(35))
+    had = len(first.events) - 3
+    other, _ = resumed(tiny, tmp_path, first, had, foreign.copy(had))
     assert [opened.generated for opened in other.opens] == [0]
 
 
@@ -76,7 +79,7 @@ def test_a_copy_gets_no_request_past_admission(tiny, tmp_path):
     first, full = streamed(tiny, tmp_path), Joined(tiny, tmp_path)
     full.gateway.heard_horizon(0)
     full.post(BODY | {"seed": 2}, sessions=1)
-    rest = full.post(BODY, first.events[30][0], copy=first.copy(31), sessions=1)
+    rest = full.post(BODY, first.events[19][0], copy=first.copy(20), sessions=1)
     assert rest.error.code == "overloaded"
 
 
