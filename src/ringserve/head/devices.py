@@ -15,6 +15,8 @@ from ringserve.head.tenants import Tenants
 from ringserve.head.waiting import Waiting
 
 LATE_MEMORY_S = 20.0
+GAP_MEMORY_S = 8.0
+"""One pause of a second adds little to a mean over this time."""
 
 
 class Devices:
@@ -29,7 +31,11 @@ class Devices:
         self.prefilled = Rate()
         """The plain rows of clients' prompts."""
         self.first_tokens = Rate(LATE_MEMORY_S)
-        self.late_first_tokens = Rate(LATE_MEMORY_S)
+        self.misses = Rate(LATE_MEMORY_S)
+        """The first and last tokens that came after their deadlines."""
+        self.streams = Rate(GAP_MEMORY_S)
+        self.gaps = Rate(GAP_MEMORY_S)
+        """The mean number of streams, over the rate of these, is the mean gap between tokens."""
 
     @property
     def tenants(self) -> Iterator[Tenant]:

@@ -364,6 +364,8 @@ class Service:
                     message.prefill_s[session.id] = now - session.first_sent_at
             if session.state is State.PREFILLED or index == session.request.generated:
                 self._begin_stream(session, index, now)
+            elif finish and now > session.token_due:
+                work.devices.misses.add(1, now)
             due = min(max(session.token_due, now - MOST_LEAD_S), now + MOST_LEAD_S)
             session.token_due = due + gaps_s[session.tenant]
             if finish:
@@ -386,7 +388,7 @@ class Service:
         self.work.allocator.readers.remove(session)
         if not index and session.request.purpose == "client":
             self.work.devices.first_tokens.add(1, now)
-            self.work.devices.late_first_tokens.add(now > session.token_due, now)
+            self.work.devices.misses.add(now > session.token_due, now)
         session.token_due = now
 
     def _finish(self, session: Session, finish: Finish) -> None:

@@ -52,8 +52,10 @@ STRETCHED_S = 30.0
 """A ring with a slow stage, or too deep for its targets, has little to keep by meeting them. In an
 overload, and for this long after it, it aims at so many times its targets, and so serves more."""
 LATE_STRAIN = 2.0
-FEW_FIRST_TOKENS = 1.0
-"""What late first tokens add to the strain, and the rate below which they count for less."""
+FEW_A_SECOND = 1.0
+"""What missed deadlines add to the strain, and the rate below which tokens count for less."""
+MOST_GAP_STRAIN = 1.3
+"""The memory of long gaps must not outweigh a queue that makes first tokens late now."""
 
 
 def most_risked_rows(cache_rows: int, rows_in_a_silence: float) -> float:
@@ -86,6 +88,8 @@ class Work:
         """How many waiting sessions lacked room in the cache, at the last tick."""
         self._is_contested = False
         self._gap = Peak(LATE_MEMORY_S)
+        self._gaps = 0
+        """Those that have begun since the last tick."""
         self._sized_for: object = None
 
     @property
@@ -130,6 +134,7 @@ class Work:
         """Take a token that does not end its answer."""
         session.tokens.append(token)
         session.tenant.tokens += 1
+        self._gaps += 1
         if session.state is State.PREEMPTED:
             self.allocator.release_if_settled(session)
         elif not (session.returned % BLOCK_ROWS or self.cache.grow(session)):
@@ -257,9 +262,18 @@ class Work:
         if not any(each.is_draining for each in others):  # Its head is on another host.
             claims += self.predecessor_claims
         self.tenants.note_others(claims, self.predecessor_claims)
-        self._gap.follow(max(each.lap_s for each in self.devices.heads.values()), passed_s)
+        self._time_gaps(limits, passed_s, now)
         self.cache.reuse.now = now
         self.tier.tick()
+
+    def _time_gaps(self, limits: Limits, passed_s: float, now: float) -> None:
+        """This counts what clients see, with the pauses that the pace's estimates leave out."""
+        devices = self.devices
+        devices.streams.add(self.queues.streams * passed_s, now)
+        devices.gaps.add(self._gaps, now)
+        self._gaps = 0
+        gap_s = devices.streams.per_s(now) / (FEW_A_SECOND + devices.gaps.per_s(now))
+        self._gap.follow(min(gap_s / limits.token_gap_s, MOST_GAP_STRAIN), passed_s)
 
     def leave_if_absent(self, now: float) -> None:
         if now > self._joined_until and len(self.devices.heads) > 1:
@@ -281,11 +295,10 @@ class Work:
     def strain(self, limits: Limits, now: float) -> float:
         """See `RingReport.strain`."""
         devices = self.devices
-        late = devices.late_first_tokens.per_s(now)
-        late /= FEW_FIRST_TOKENS + devices.first_tokens.per_s(now)
-        gap = min(self._gap.value / limits.token_gap_s, 2)
+        late = devices.misses.per_s(now)
+        late /= FEW_A_SECOND + devices.first_tokens.per_s(now)
         first = (self.wait_s + self.pace.transit_s) / limits.first_token_s
-        return max(gap, first) + LATE_STRAIN * late
+        return max(self._gap.value, first) + LATE_STRAIN * late
 
     def check_invariants(self, in_flight: Iterable[Session]) -> None:
         away = set(in_flight) | self.tier.fetching
