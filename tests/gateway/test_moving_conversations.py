@@ -202,7 +202,8 @@ def test_warming_outlasts_a_turn_that_stays_but_not_one_that_moves(figures, canc
     switch(rig)
     [sent] = warmed(rig)
     rig.report(2, "a", **figures)
-    goes_to(rig, 3000, end=False)
+    generation = goes_to(rig, 3000, end=False)
+    rig.report(generation, "a", conversations=((sent.conversation, 3100),), running=1)
     assert warmed(rig) == [sent]
     assert rig.sent[Cancel] == [Cancel(sent.ring, sent.session)] * cancels
 

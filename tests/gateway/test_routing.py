@@ -15,7 +15,7 @@ from ringserve.gateway.balance import Homes
 from ringserve.gateway.draining import LONG_ANSWER_S
 from ringserve.gateway.rings import Rings
 from ringserve.protocol.control import Bind, Bound
-from ringserve.protocol.sessions import DRAIN_S, Tokens
+from ringserve.protocol.sessions import DRAIN_S, Ended, Tokens
 from tests.gateway.fleet import Fleet, many_short_prompts, one_long_prompt
 from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, WAITING, Rig, load, ring_id
 from tests.safeguards.rig import RING, assignment
@@ -68,9 +68,9 @@ def test_a_burst_of_one_prompt_spills_over_every_ring():
 def test_a_conversation_leaves_a_busy_home_and_then_stays_where_its_cache_is():
     rig = Rig(load(1, a=SERVING, b=SERVING))
     home = route(rig, "topic")
-    rig.report(1, home.ring, wait_s=0.3, running=5)
+    rig.report(1, home.ring, wait_s=0.3, strain=0.8)
     assert route(rig, "topic", "answer", "more") == home
-    rig.report(1, home.ring, wait_s=3)
+    rig.report(1, home.ring, wait_s=3, strain=1.6)
     away = route(rig, "topic", "answer", "more")
     rig.report(1, home.ring)
     assert away != home and route(rig, "topic", "answer", "more", "answer", "again") == away
@@ -79,30 +79,67 @@ def test_a_conversation_leaves_a_busy_home_and_then_stays_where_its_cache_is():
 def test_a_later_turn_waits_for_its_cache_while_it_would_still_be_in_time():
     rig = Rig(load(1, a=SERVING, b=SERVING))
     home = route(rig, "topic")
-    rig.report(1, home.ring, wait_s=1)
+    rig.report(1, home.ring, wait_s=1, strain=1.02)
     assert route(rig, "topic", "answer", "more") == home
     assert home not in spread(rig, 20)
 
 
-def test_first_turns_avoid_a_slower_ring_that_is_fuller_with_fewer_sessions():
+@pytest.mark.parametrize(("strain", "words"), [(1.1, 10), (1.02, 3000)])
+def test_a_later_turn_that_would_miss_stays_unless_another_ring_has_room_for_it(strain, words):
+    rig, history = Rig(load(1, a=SERVING, b=SERVING)), "word " * words
+    home = route(rig, history)
+    for name in "ab":
+        rig.report(1, name, strain=3 if name == home.ring else strain)
+    assert route(rig, history, "answer", "more") == home
+
+
+def test_a_refused_turn_adds_no_prefill_to_an_overload_and_keeps_its_home():
+    rig = Rig(load(1, **FOUR))
+    home = route(rig, LONG)
+    for strain, tries in (1.1, 1), (0, 3):
+        for name in FOUR:
+            rig.report(1, name, strain=strain)
+        before, client = len(rig.opens), rig.ask(LONG, "answer", "more")
+        while not client.error:
+            rig.hear(Ended(rig.opens[-1].ring, rig.opens[-1].session, "overloaded", 1))
+        assert len(rig.opens) - before == tries and rig.opens[before].ring == home
+    assert route(rig, LONG, "answer", "more") == home and rig.opens[-1].later_turn
+
+
+def test_chats_that_begin_with_one_greeting_each_keep_a_home_of_their_own():
+    rig, homes = Rig(load(1, **FOUR)), []
+    chats = [("Hi", "Hello!", f"question {number}") for number in range(8)]
+    for chat, name in zip(chats, 2 * [*FOUR], strict=True):
+        homes.append(ring_id(1, name))
+        route(rig, *chat)
+        rig.hear(replace(rig.reports[homes[-1]], conversations=((rig.opens[-1].conversation, 9),)))
+    assert [route(rig, *chat, LONG, "more") for chat in chats] == homes
+
+
+@pytest.mark.parametrize(
+    "figures", [{"strain": 0.98}, {"cache_used": 0.9}, {"running": 4000}, {"wait_s": 3}]
+)
+def test_first_turns_avoid_a_ring_that_is_nearer_a_limit_whatever_its_sessions(figures):
     rig = Rig(load(1, a=SERVING, b=SERVING))
-    rig.report(1, "a", running=100, capacity_used=0.9)
-    rig.report(1, "b", running=200, capacity_used=0.7)
+    rig.report(1, "a", **{"running": 100} | figures)
+    rig.report(1, "b", running=200, strain=0.7)
     assert spread(rig, 50) == {ring_id(1, "b"): 50}
 
 
-def test_a_faster_ring_is_not_crowded_by_more_sessions_than_a_slower_has():
+@pytest.mark.parametrize("figures", [{"capacity_used": 0.9}, {"spare_rows_per_s": 1000}])
+def test_among_rings_on_target_first_turns_take_the_one_with_more_to_spare(figures):
     rig = Rig(load(1, a=SERVING, b=SERVING))
-    rig.report(1, "a", running=400, rows_per_s=8000, spare_rows_per_s=2000)
-    rig.report(1, "b", running=550, rows_per_s=16000, spare_rows_per_s=4000)
-    assert spread(rig, 50)[ring_id(1, "b")] >= 25
+    rig.report(1, "a", strain=0.95, **figures)
+    rig.report(1, "b", strain=0.97, capacity_used=0.6, spare_rows_per_s=5000)
+    assert spread(rig, 50) == {ring_id(1, "b"): 50}
 
 
-def test_first_turns_avoid_a_ring_whose_devices_are_busy_with_the_old_generation():
-    rig = Rig(load(1, a=DRAINING, b=DRAINING), load(2, a=SERVING, b=SERVING))
-    rig.report(2, "a", running=20, capacity_used=0.05, spare_rows_per_s=1000)
-    rig.report(2, "b", running=90, capacity_used=0.25, spare_rows_per_s=5000)
-    assert spread(rig, 50) == {ring_id(2, "b"): 50}
+def test_a_fifth_of_the_rings_that_is_sick_gets_next_to_no_first_turns():
+    rig = Rig(load(1, **dict.fromkeys("abcdefghij", SERVING)))
+    for name in "abcdefghij":
+        rig.report(1, name, strain=1.4 if name in "ab" else 0.8)
+    counts = spread(rig)
+    assert counts[ring_id(1, "a")] + counts[ring_id(1, "b")] <= 6
 
 
 @pytest.mark.parametrize(
@@ -110,9 +147,9 @@ def test_first_turns_avoid_a_ring_whose_devices_are_busy_with_the_old_generation
     [
         ({}, 2000, "kept"),
         ({}, 16, "evicted"),
-        ({"wait_s": 5}, 0, "queue"),
-        ({"lap_s": 1}, 0, "token_gap"),
-        ({"slow_stages": (1,)}, 0, "slow_stage"),
+        ({"wait_s": 5, "strain": 2.6}, 0, "queue"),
+        ({"lap_s": 1, "strain": 2}, 0, "token_gap"),
+        ({"slow_stages": (1,), "strain": 2}, 0, "slow_stage"),
         ({"healthy": False}, 0, "ring_gone"),
     ],
 )

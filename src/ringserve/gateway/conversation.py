@@ -5,6 +5,7 @@ head compares the tokens themselves.
 """
 
 from collections.abc import Sequence
+from itertools import accumulate
 
 from msgspec import Struct, msgpack
 from xxhash import xxh3_64_intdigest
@@ -16,6 +17,8 @@ PREFIX_BYTES = 4096
 """Conversations that share this much of their opening have one home, where it stays cached."""
 OPENING_SIZE = 1024
 """How many characters or ids of a plain prompt stand for its opening."""
+GREETING_SIZE = 256
+"""Exchanges of so many characters in all may be the same in many conversations."""
 CHARACTERS_A_TOKEN = 5
 ENDING_SIZE = 256
 """An answer is known by this many characters up to its end. A long one is thus found in a history
@@ -28,15 +31,18 @@ TAIL_SIZE = 4 * ENDING_SIZE
 
 class Conversation(Struct, frozen=True, gc=False):
     key: int
-    """A hash of the tenant, the cache salt and all that precedes the first answer."""
+    """A hash of the tenant, the cache salt and all that precedes the first answer, past any
+    greeting. It is the same in all later turns."""
     prefix: int
-    """A hash of the start of that."""
+    """A hash of the start of what precedes any answer."""
     earlier_rows: int
     """A guess at the length of the earlier turns. It is 0 in a first turn."""
     last_answer: int = 0
     """The `answer_key` of its last assistant message, or 0 if it has none."""
     session: int | None = None
     """A hash of the tenant and the `session_id`."""
+    earlier_key: int = 0
+    """The `key` that its last turn had, if that ended within the greeting."""
 
 
 def recognise(tenant: str, ask: Ask) -> Conversation:
@@ -45,18 +51,21 @@ def recognise(tenant: str, ask: Ask) -> Conversation:
     # A greeting by the assistant may precede the user's first message, and ends no opening.
     asked = roles.index("user") if "user" in roles else len(roles)
     answers = [at for at in said if at > asked]
-    opening = ask.messages[: answers[0]] if answers else ask.messages
-    history = ask.messages[: answers[-1] + 1] if answers else ()
-    # Joined, since an encoded length ahead of the text would hide a shared prefix.
-    text = "\0".join([tenant, ask.cache_salt.hex(), *(content for _, content in opening)]).encode()
-    text += msgpack.encode(ask.prompt[:OPENING_SIZE])
-    earlier = sum(len(content) for _, content in history)
+    starts = [0, *accumulate(len(content) for _, content in ask.messages)]
+    telling = next((at for at in answers if starts[at + 1] - starts[asked] > GREETING_SIZE), None)
+
+    def text_before(end: int | None) -> bytes:
+        """Joined, since an encoded length ahead of the text would hide a shared prefix."""
+        texts = tenant, ask.cache_salt.hex(), *(content for _, content in ask.messages[:end])
+        return "\0".join(texts).encode() + msgpack.encode(ask.prompt[:OPENING_SIZE])
+
     return Conversation(
-        xxh3_64_intdigest(text),
-        xxh3_64_intdigest(text[:PREFIX_BYTES]),
-        earlier // CHARACTERS_A_TOKEN,
+        xxh3_64_intdigest(opening := text_before(telling)),
+        xxh3_64_intdigest((text_before(answers[0]) if answers else opening)[:PREFIX_BYTES]),
+        starts[answers[-1] + 1] // CHARACTERS_A_TOKEN if answers else 0,
         _key_of_message(tenant, ask, said[-1]) if said else 0,
         _hash(tenant, ask.session.hex()) if ask.session else None,
+        xxh3_64_intdigest(text_before(answers[-1])) if answers and not telling else 0,
     )
 
 

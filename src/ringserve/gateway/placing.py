@@ -13,6 +13,7 @@ from ringserve.gateway.allowances import held_elsewhere
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import Prompt, check_size, prepare
 from ringserve.gateway.backlog import Backlog
+from ringserve.gateway.balance import is_in_vain
 from ringserve.gateway.births import Births
 from ringserve.gateway.copies import Copy
 from ringserve.gateway.instructions import Instruction, Placed, ToHead, Tokenize
@@ -57,7 +58,7 @@ class Placer:
         roster = self.roster
         roster.move(request, State.NEEDS_RING)
         try:
-            if ring := self._choose(now, request):
+            if (ring := self._choose(now, request)) and not (refusal and is_in_vain(request, ring)):
                 roster.move(request, self._try_ring(now, request, ring))
             elif refusal:
                 roster.fail(request, refusal)
@@ -236,7 +237,6 @@ class Placer:
             return
         ring.unreported_rows += request.rows
         ring.unreported_sessions += 1
-        self._router.homes.note(request.conversation.key, ring.id, request.rows)
         known = self._rings.assignment
         request.elsewhere = held_elsewhere(self._rings, ring, request.arrival)
         message = opening(now, request, draft, known.sequence if known and not ring.leaving else 0)

@@ -10,7 +10,7 @@ ring that is back would otherwise keep them all, while the others stood idle.
 import math
 from collections import Counter
 
-from ringserve.gateway.balance import soonest
+from ringserve.gateway.balance import best
 from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import RingView
 
@@ -40,7 +40,7 @@ class Releases:
             each for each in generation.rings if each.id.ring != chosen.id.ring and not each.leaving
         ]
         roomy = (each for each in others if each.usable and each.has_room)
-        if other := soonest(now, request, roomy):
+        if other := best(now, request, roomy):
             return other
         if not generation.is_coming(now) or all(each.healthy for each in others):
             return chosen

@@ -205,13 +205,6 @@ class RingView:
     def slow_gap_s(self) -> float:
         return GAP_SLACK * max(self.report.lap_s, self.generation.limits.token_gap_s)
 
-    @property
-    def fullness(self) -> float:
-        """The share of its capacity in use. Only the spare rate counts other generations' work."""
-        report = self.report
-        taken = self.seconds_for(report.rows_per_s - report.spare_rows_per_s)
-        return max(report.capacity_used, taken)
-
     def seconds_for(self, rows: float) -> float:
         return rows / (self.report.rows_per_s or UNMEASURED_ROWS_PER_S)
 

@@ -15,7 +15,7 @@ from random import Random
 
 from ringserve.backends.interface import Tokenizer
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.balance import Homes, Pool, soonest
+from ringserve.gateway.balance import Homes, Pool, best
 from ringserve.gateway.canaries import Canaries
 from ringserve.gateway.draining import Drains, has_lingered
 from ringserve.gateway.histories import Histories, History
@@ -145,9 +145,9 @@ class Router:
         if not pool.rings:
             draining = self._draining(self.model_of(request))
             fitting = (each for each in draining if self._drains.fits_in_drain(now, request, each))
-            return soonest(now, request, fitting)
+            return best(now, request, fitting)
         if draft:
-            return soonest(now, request, pool.rings)
+            return best(now, request, pool.rings)
         ring, request.away_from_cache = pool.pick(request.conversation, self.homes)
         if old := self._draining_home(now, request, ring):
             request.away_from_cache = ""
@@ -155,7 +155,7 @@ class Router:
 
     def _draining_home(self, now: float, request: Request, new: RingView) -> RingView | None:
         conversation = request.conversation
-        known = self.homes.find(conversation.key) if conversation.earlier_rows else None
+        known = self.homes.of(conversation) if conversation.earlier_rows else None
         old = self._rings.views.get(known.ring) if known else None
         if known and old and old.generation.model == new.generation.model:
             return old if self._drains.keeps_turn(now, request, known, old, new) else None
@@ -209,10 +209,10 @@ class Router:
         if pool.rings and not request.draft:
             picked, request.away_from_cache = pool.pick(request.conversation, self.homes)
             return picked
-        ring = soonest(now, request, pool.rings)
+        ring = best(now, request, pool.rings)
         if ring is None and request.begun:
             leaving = [each for each in generation.rings if each.usable and each.leaving]
-            return soonest(now, request, (r for r in leaving if request.made or not r.closed))
+            return best(now, request, (r for r in leaving if request.made or not r.closed))
         return ring
 
     def _pool_for(self, request: Request) -> Pool:
@@ -226,7 +226,7 @@ class Router:
         if model in names:
             return self._main_pool(model)
         if self._rings.is_behind and (self._rings.of(model) or not names):
-            return Pool([])  # The next assignment may name a successor.
+            return Pool([], self._random)  # The next assignment may name a successor.
         if not names:
             raise ApiError("no_ring", "no model is loaded", retry_after_s=5)
         raise _no_such_model(model, names)
@@ -257,7 +257,7 @@ class Router:
 
     def _pool(self, key: int | str | None, rings: Callable[[], list[RingView]]) -> Pool:
         if key not in self._pools:
-            self._pools[key] = Pool(rings(), self._random.getrandbits(30))
+            self._pools[key] = Pool(rings(), self._random)
         return self._pools[key]
 
 
