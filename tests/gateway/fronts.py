@@ -26,7 +26,7 @@ WORD = b" " + b"x" * 2000
 class Front(Rig):
     """The test plays the ring, and the core's instructions for clients go to a real site."""
 
-    def __init__(self):
+    def __init__(self, connections=4):
         self.booked, self.final, self.counted = [], [], 0
         self._acting = False
         self.bills = Bills(self._book, self._count)
@@ -37,7 +37,7 @@ class Front(Rig):
             self.core,
             self.drain,
             Access(None, Origins(keys=False), False),
-            4,
+            connections,
             self.bills,
             lambda _: None,
         )

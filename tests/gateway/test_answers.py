@@ -196,7 +196,15 @@ def test_overload_tries_a_ring_with_room_and_then_refuses_at_once():
     for _ in range(2):
         rig.hear(Ended(rig.opens[-1].ring, rig.opens[-1].session, "overloaded", 6.5))
     assert {each.ring.ring for each in rig.opens} == {"a", "b"}
-    assert (client.error.status, client.error.retry_after_s) == (429, 7)
+    assert client.error.status == 429 and 7 <= client.error.retry_after_s <= 15
+
+
+def test_clients_that_are_refused_together_are_told_to_return_at_different_times():
+    rig = Rig(load(1, a=SERVING))
+    clients = [rig.ask() for _ in range(50)]
+    for opened in rig.opens:
+        rig.hear(Ended(opened.ring, opened.session, "overloaded", 1))
+    assert {client.error.retry_after_s for client in clients} == {1, 2, 3}
 
 
 def test_a_stream_that_has_begun_is_never_refused_as_overloaded():

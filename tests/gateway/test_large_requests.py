@@ -59,6 +59,23 @@ def test_one_turn_of_the_loop_parses_only_so_much(monkeypatch):
     asyncio.run(main())
 
 
+def test_small_bodies_wait_their_turn_in_order_and_are_soon_refused(monkeypatch):
+    monkeypatch.setattr(site, "TURN_S", 0)
+
+    async def main():
+        front, transports = Front(connections=20), []
+        for number in range(1, 7):
+            transports.append(send(front, post(HELLO | {"max_tokens": number})))
+            if number > 2:
+                await asyncio.sleep(0)
+        assert [opened.options.max_tokens for opened in front.opens] == [1, 2, 3, 4, 5]
+        monkeypatch.setattr(site, "PATIENCE_S", 0)
+        await until(lambda: transports[-1].write.called)
+        assert transports[-1].write.call_args.args[0].startswith(b"HTTP/1.1 503")
+
+    asyncio.run(main())
+
+
 @pytest.mark.parametrize(
     ("metadata", "is_dear"), [([{"a": 0}] * 5000, True), ('{"a": 0},' * 4000, False)], ids=range(2)
 )

@@ -9,6 +9,7 @@
 - A resumed stream is a resend of which nothing leaves until it has reached its client's position.
 """
 
+import math
 from functools import cache, partial
 from random import Random
 
@@ -229,7 +230,10 @@ class Answers:
             request.refusals += 1
         request.avoid[ring.id] = now + max(1, message.retry_after_s)
         text = message.why or REFUSALS[message.reason]
-        refusal = ApiError("overloaded", text, retry_after_s=message.retry_after_s)
+        # Clients that were refused together must not all come back together.
+        least_s = max(1, math.ceil(message.retry_after_s))
+        retry_after_s = self._random.randint(least_s, 2 * least_s + 1)
+        refusal = ApiError("overloaded", text, retry_after_s=retry_after_s)
         is_late = now - request.offered_at >= ring.generation.limits.queue_s
         # A tenant that is at its own limit on some rings may still have room on any other.
         rings = len(ring.generation.rings) if request.arrival.share.is_limited else 0

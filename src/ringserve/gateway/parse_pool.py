@@ -106,7 +106,7 @@ class ParsePool:
         owner = self._begun = next(iter(queue))
         job = queue.pop(owner)
         with without_waiting():
-            result, took_s = await asyncio.to_thread(_timed, job.work)
+            result, took_s = await asyncio.to_thread(timed, job.work)
         self._served_to = self._turn_of(tenant)
         self._due_at[tenant] = self._served_to + max(took_s, LEAST_S) / self._weight_of(tenant)
         self._queues[tenant] = self._queues.pop(tenant)
@@ -153,13 +153,13 @@ class _SchemaLanes:
             queue = self._queues[tenant] = self._queues.pop(tenant)
             job = queue.pop(next(iter(queue)))
             self._running[tenant] += 1
-            result, _ = await loop.run_in_executor(self._threads, _timed, job.work)
+            result, _ = await loop.run_in_executor(self._threads, timed, job.work)
             self._running[tenant] -= 1
             self._changed.set()
             job.done(result)
 
 
-def _timed(work: Callable[[], T]) -> tuple[T | ApiError | Postponed, float]:
+def timed(work: Callable[[], T]) -> tuple[T | ApiError | Postponed, float]:
     began = time.thread_time()
     try:
         return work(), time.thread_time() - began

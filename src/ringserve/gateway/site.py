@@ -38,21 +38,23 @@ from ringserve.gateway.core import Gateway, stopping
 from ringserve.gateway.explain.entry import MAX_TEXT, Entry
 from ringserve.gateway.instructions import Announce, Begin, Fail, Placed, Text, Tokenize
 from ringserve.gateway.origins import Origins, is_preflight, preflight_headers
-from ringserve.gateway.parse_pool import ParsePool
+from ringserve.gateway.parse_pool import ParsePool, timed
 from ringserve.gateway.placing import INLINE_SIZE
 from ringserve.gateway.reply import JSON, Reply
 from ringserve.gateway.requests import Arrival
+from ringserve.gateway.saturation import PATIENCE_S
 from ringserve.gateway.tenants import ANYONE, BUDGET_BYTES, REQUEST_BYTES, ApiKeys, Budget
 from ringserve.gateway.web.connection import METRICS_TYPE, Connection, Exchange
 from ringserve.protocol.control import Load
 from ringserve.protocol.sessions import Share
 from ringserve.system import clock
+from ringserve.system.confined import Postponed
 
 MAX_KEY_BYTES = 255
 INLINE_BYTES = 64 << 10
 """A larger body is parsed away from the streams."""
 TURN_S = 0.02
-"""So are all others, once one turn of the event loop has spent this long on new requests."""
+"""Any other waits for the next turn of the event loop, once this one has parsed for so long."""
 PARSE_S = 30.0
 """A body that is not parsed by then is refused, so that a stream's status line is still in time."""
 VALUE_BYTES = 128
@@ -188,7 +190,7 @@ class Site:
             if self._core.saturation.is_full and not self._busy_connections.is_small(
                 exchange.tenant
             ):
-                raise ApiError("gateway_full", "this gateway is full; send the request to another")
+                raise _full()
             self.charge(exchange, REQUEST_BYTES + exchange.head_bytes)
             self._busy_connections.take(exchange.tenant, 1)
             exchange.seated = True
@@ -397,15 +399,29 @@ class Site:
         work = partial(
             _read, next(self._numbers), exchange, self._share(tenant), self._access.labels
         )
-        if len(exchange.body) > INLINE_BYTES or self._spent_s > TURN_S:
+        if len(exchange.body) > INLINE_BYTES:
             self.parse_pool.add(tenant, exchange, work, partial(self._submit, connection, exchange))
+        else:
+            self._parse_in_turn(connection, exchange, work)
+
+    def _parse_in_turn(
+        self, connection: Connection, exchange: Exchange, work: Callable[[], Arrival]
+    ) -> None:
+        """The loop runs callbacks in order, and ahead of new requests, so none is overtaken."""
+        if exchange not in self._parsing:
             return
-        if not self._spent_s:
-            asyncio.get_running_loop().call_soon(self._end_turn)
-        try:
-            self._submit(connection, exchange, work())
-        finally:
-            self._parsing.pop(exchange, None)
+        loop, began = asyncio.get_running_loop(), clock.now()
+        is_late = began - self._parsing[exchange][1] > PATIENCE_S
+        if is_late and not self._busy_connections.is_small(exchange.tenant):
+            self._submit(connection, exchange, _full())
+        elif self._spent_s > TURN_S:
+            loop.call_soon(self._parse_in_turn, connection, exchange, work)
+        else:
+            if not self._spent_s:
+                loop.call_soon(self._end_turn)
+            result, _ = timed(work)
+            assert not isinstance(result, Postponed), "only the pool's jobs are postponed"
+            self._submit(connection, exchange, result)
             self._spent_s += clock.now() - began
 
     def _share(self, tenant: str) -> Share:
@@ -506,6 +522,10 @@ class Site:
             "lifecycle": "active",
             "max_input_tokens": context_tokens,
         }
+
+
+def _full() -> ApiError:
+    return ApiError("gateway_full", "this gateway is full; send the request to another")
 
 
 def _send_error(connection: Connection, error: ApiError, headers: bytes = b"") -> None:
