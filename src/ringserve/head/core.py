@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from ringserve.head import closing, survey
 from ringserve.head.epoch import Epoch
 from ringserve.head.mirroring import Room
+from ringserve.head.outbox import Outbox
 from ringserve.head.reports import with_load
 from ringserve.head.schedule.costs import RingCosts
 from ringserve.head.service import Service, Totals
@@ -81,7 +82,8 @@ class Head:
         self._service: Service | None = None
         self._handed_over = False
         self._last_epoch = 0
-        self._heartbeats = 0
+        self._heartbeats = self._answered = 0
+        self._outbox = Outbox()
         self._stale_heartbeats = 0
         """Those up to this one left before the last change, and say nothing about it."""
         self._answered_at = -math.inf
@@ -150,7 +152,7 @@ class Head:
         labels: Callable[[], Labels] = lambda: NO_LABELS,
     ) -> None:
         """`stamps` and `labels` are the first stage's, if the heartbeat has a survey."""
-        self._answered_at = now
+        self._answered, self._answered_at = heartbeat.id[1], now
         if heartbeat.copies and self._service:
             self._service.mirrors.answered(heartbeat.copies)
         if heartbeat.id[1] <= self._stale_heartbeats:
@@ -420,6 +422,15 @@ class Head:
             self._close_epoch()
         elif not epoch.serves and not epoch.probes:
             self._await_heartbeat()
+
+    def take_messages(self, gateways: int, now: float) -> list[tuple[int, HeadToGateway]]:
+        """Empty `out`, and return what is to be sent now."""
+        if not (self.out or self._outbox.held):
+            return []
+        gap_s = self.work.pace.lap_s if self.work else 0
+        leaving = self._outbox.pass_on(self.out, gateways, gap_s, now)
+        self.out.clear()
+        return leaving
 
     # Reports
 

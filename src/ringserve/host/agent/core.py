@@ -568,9 +568,9 @@ class AgentCore:
                 self.out.append(do.ToGateway(gateway, replace(news, tenants=tenants)))
         if changed:
             self.send_status(now)
-        self._drain_head(member, head)
+        self._drain_head(member, head, now)
 
-    def _drain_head(self, member: Membership, head: Head) -> None:
+    def _drain_head(self, member: Membership, head: Head, now: float = 0) -> None:
         """Usage is recorded before the tokens that it counts can leave."""
         if tables := head.take_returned_tables():
             self.out.append(do.RecordReturned(member.id.unplaced, member.ring, tables))
@@ -582,10 +582,9 @@ class AgentCore:
             for gateway in self._gateways:
                 if tenants := member.allowances.through_others(gateway, freed):
                     self.out.append(do.ToGateway(gateway, Freed(member.id, tenants)))
-        if head.out:
-            linked = self._gateways  # A held session's gateway is not.
-            self.out += (do.ToGateway(to, message) for to, message in head.out if to in linked)
-            head.out.clear()
+        linked = self._gateways  # A held session's gateway is not.
+        if messages := head.take_messages(len(linked), now):
+            self.out += (do.ToGateway(to, message) for to, message in messages if to in linked)
 
     def check_invariants(self) -> None:
         self.links.check_invariants()
