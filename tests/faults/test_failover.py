@@ -11,6 +11,7 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.watch import usage
 from ringserve.protocol.plan.schema import Reload
 from tests.faults.scenario import BRISK, EAST, ONCE, STREAMS, WEST, completion
+from tests.gateway.wire import metric
 
 LONG = replace(ONCE, answer=50, sigma=0.4)
 VICTIMS = [
@@ -49,6 +50,26 @@ def test_on_two_rings_a_death_loses_no_stream_and_no_row(
     assert report.complete
     assert any(stage.repeated_rows for stage in report.stages), "no stream was replayed"
     record_property("longest gap in seconds", round(run.longest_gap(killed_at), 2))
+
+
+@pytest.mark.parametrize("pause_s", [0.8, 1.5])
+@pytest.mark.parametrize("host", ["h1", "h2"], ids=["head", "middle"])
+def test_a_ring_that_wakes_after_an_early_replay_repeats_no_token_and_no_bill(
+    cluster, start, host, pause_s
+):
+    """The pause is within the lease, so the ring goes on with the sessions that have left it."""
+    plan = cluster.plan(EAST, WEST, stand_in=BRISK, limits={"lease_s": 10})
+    run = start(plan, "--gateways", 2)
+    run.load_up(60, LONG)
+    with cluster.paused(host):
+        time.sleep(pause_s)
+    run.answers(40)
+    run.traffic.finish()
+    assert sum(metric(url, "ringserve_gateway_rings_left_early_total") for url in cluster.gateways)
+    run.judge()
+    report = run.assert_exact_usage()
+    assert report.complete
+    assert any(stage.repeated_rows for stage in report.stages), "no stream was replayed"
 
 
 @pytest.mark.parametrize(("what", "host"), [("stage", "h2"), ("agent", "h1"), ("host", "h3")])

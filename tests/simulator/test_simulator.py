@@ -117,7 +117,12 @@ RARE = {
     "fetches": ["round of fetching failed"],
     "rollbacks": ["request after a rollback"],
     "amendments": ["ring returned"],
-    "streams": ["stream taken up by another gateway", "rows that never came"],
+    "streams": [
+        "stream taken up by another gateway",
+        "stream went on from its copy",
+        "ring left early",
+        "rows that never came",
+    ],
     "replays": ["several choices replayed", "host memory full"],
     "moves": ["kill of a host in a move"],
     "racks": ["move from several hosts"],

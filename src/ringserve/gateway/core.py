@@ -5,6 +5,7 @@
 - A ring is broken when its head says so, when the link to its head closes, or when its head has
   sent no report for a lease. Half a lease with no message at all is enough while streams wait.
   However long the lease is, `SILENT_S` is enough, or a ring's only host would not be replaced.
+  Where other rings have room for its streams, `silences` calls it broken much sooner.
   Its sessions stay until another ring takes them, so a false alarm costs little.
 - Silence is judged only in `tick`, and only over time in which the gateway itself ran, so that its
   own pause breaks no ring.
@@ -25,6 +26,7 @@ from ringserve.gateway.requests import Arrival
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.saturation import Saturation
+from ringserve.gateway.silences import Silences
 from ringserve.gateway.states import HAS_FOUND_RING
 from ringserve.gateway.tally import Tally
 from ringserve.gateway.trials import Trials
@@ -101,6 +103,7 @@ class Gateway:
         self.api_keys: KeysFile | None = None
         """For the loader. The shell keeps it up to date."""
         self._address = ""
+        self._silences = Silences(self.tally)
         self._dialled: dict[str, str] = {}
         self._unreachable: dict[str, Unreachable] = {}
         self._heard_at: dict[str, float] = {}
@@ -301,7 +304,7 @@ class Gateway:
         if late_s > PAUSE_S:
             self._forgive(now, late_s)
         for view in self.rings.views.values():
-            if view.healthy and self._is_silent(now, view):
+            if view.healthy and self._is_silent(now, view, late_s):
                 self._break(now, view, lost=False)
         self._admit_early(now)
         self.answers.recounted(now)
@@ -352,8 +355,13 @@ class Gateway:
         self._abandoned = {host: left for host, left in self._abandoned.items() if host in heads}
         self._review(now)
 
-    def _is_silent(self, now: float, view: RingView) -> bool:
-        if view.sessions and now - self._heard_at[view.head] > min(view.lease_s / 2, SILENT_S):
+    def _is_silent(self, now: float, view: RingView, late_s: float) -> bool:
+        """Whatever came while the tick was `late_s` late may still be unread."""
+        silent_s = now - self._heard_at[view.head]
+        if view.sessions and silent_s > min(view.lease_s / 2, SILENT_S):
+            return True
+        is_busy = view.sessions and view.report.running
+        if is_busy and self._silences.is_left(now, view, silent_s - max(0, late_s)):
             return True
         return now - view.heard_at > min(view.lease_s, SILENT_S)
 
@@ -381,19 +389,19 @@ class Gateway:
 
     def _hear_report(self, now: float, view: RingView, report: RingReport) -> None:
         was_expected = view.expected
-        has_left = (report.handed_over, report.closed) != (
-            view.report.handed_over,
-            view.report.closed,
-        )
+        last = view.report
+        has_left = (report.handed_over, report.closed) != (last.handed_over, last.closed)
+        self._silences.hear(now, view, report)
         self.rings.hear(now, view, report)
+        is_healthy = report.healthy and not self._silences.is_left(now, view, report.unanswered_s)
         for key, rows in report.conversations:
             self.router.homes.note(key, view.id, rows)
         self.out.append(ToHead(view.head, Confirm(view.id, report.asked_at)))
-        is_news = report.healthy != view.healthy or view.expected != was_expected or has_left
+        is_news = is_healthy != view.healthy or view.expected != was_expected or has_left
         while view.dropped:
             is_news = True
             view.dropped.pop().avoid.pop(view.id, None)
-        if report.healthy:
+        if is_healthy:
             view.healthy = True
             if view.fled and view.usable:
                 self.placer.recall(now, view)

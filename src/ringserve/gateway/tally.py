@@ -73,6 +73,7 @@ class ModelTally:
 @dataclass(slots=True)
 class Tally:
     replays: int = 0
+    rings_left_early: int = 0
     restarts: int = 0
     stale_messages: int = 0
     errors: Counter[str] = field(default_factory=Counter)

@@ -437,6 +437,8 @@ class Head:
     def report(self, leased: bool, now: float) -> RingReport:
         totals = self._totals
         work = self.work
+        # A report leaves just after a heartbeat, so only the one before can be overdue.
+        is_overdue = leased and self._heartbeats > self._answered + 1
         report = RingReport(
             self.id,
             now,
@@ -451,6 +453,7 @@ class Head:
             drained=self.drained,
             drained_s=self.closing.drained_s,
             handed_over=self._handed_over,
+            unanswered_s=now - self._answered_at if is_overdue else 0,
         )
         return with_load(report, self._service, self._row_bytes, now) if self._service else report
 

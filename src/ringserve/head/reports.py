@@ -45,6 +45,7 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
         rows_per_s=pace.prefill_rows_per_s / weight,
         spare_rows_per_s=(1 - work.prefill_use(now)) * pace.prefill_rows_per_s / weight,
         cache_used=cache_used,
+        held_rows=work.cache.held * BLOCK_ROWS,
         tokens_per_s=tokens_per_s,
         capacity_used=most_used.share,
         bottleneck=most_used.bottleneck,

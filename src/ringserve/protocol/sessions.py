@@ -308,7 +308,11 @@ class RingReport(Struct, frozen=True, tag=True):
     """For one gateway: what each tenant that has limits holds through the other gateways."""
     strain: float = 0
     """How near the ring is to missing a target for latency, which it does at 1. Gateways route by
-    this. It rises at once and falls slowly, so that a sick ring stays avoided."""
+    this. It rises with each missed deadline and falls slowly, so a sick ring stays avoided."""
+    unanswered_s: float = 0
+    """The time since a heartbeat last came back, if one is overdue."""
+    held_rows: int = 0
+    """The cache of the running sessions, which other rings would have to read to replay them."""
 
 
 class Freed(Struct, frozen=True, tag=True):

@@ -51,6 +51,7 @@ class Faults:
         self._old_log = cluster.store.snapshot()
         self._copied_at = cluster.world.now
         self._old_disks = {name: agent.disk.known for name, agent in cluster.agents.items()}
+        ambush = self._ambush_stream
         kinds: dict[str, Callable[[], Injected]] = {
             "pause": partial(self._pause_host, frozen=False),
             "pause with a frozen clock": partial(self._pause_host, frozen=True),
@@ -64,7 +65,7 @@ class Faults:
             "ambush of a stage": self._ambush_stage,
             "kill of an agent": self._kill_agent,
             "kill of a gateway": self._kill_gateway,
-            "ambush of a gateway": self._ambush_gateway,
+            "ambush of a gateway": partial(ambush, stops_ring=False, kills_gateway=True),
             "kill of a loader": self._kill_loader,
             NO_LOADER: self._restart_with_no_loader,
             "cut": partial(self._cut, both_ways=True),
@@ -98,6 +99,8 @@ class Faults:
         self._all_kinds: dict[str, Callable[[], Injected]] = {
             **kinds,
             "ambush of a load": self._ambush_load,
+            "ambush of a ring": partial(ambush, stops_ring=True, kills_gateway=False),
+            "ambush of both": partial(ambush, stops_ring=True, kills_gateway=True),
             "canary": partial(self._load, held=1),
             "load onto other weights": self._load_onto_other_weights,
             "load whose loaders die": self._load_and_lose_loaders,
@@ -192,8 +195,8 @@ class Faults:
         name = self._random.choice(list(among))
         return role, name, self._freeze([among[name]])
 
-    def _pause_host(self, *, frozen: bool) -> Injected:
-        agent = self._agent()
+    def _pause_host(self, *, frozen: bool, agent: Agent | None = None) -> Injected:
+        agent = agent or self._agent()
         if agent.pauses:
             return None
         return "agent", agent.name, self._freeze([agent, *agent.stages.values()], frozen=frozen)
@@ -352,11 +355,16 @@ class Faults:
 
         return "agent", old.name, undo
 
-    def _ambush_gateway(self) -> None:
+    def _ambush_stream(self, *, stops_ring: bool, kills_gateway: bool) -> None:
         """Strike in the middle of a stream, which is too short here for chance to hit."""
 
-        def strike() -> None:
-            if not self.stopped:
+        def strike(ring: RingId) -> None:
+            agents = self._cluster.agents.values()
+            hosts = [each for each in agents if ring.unplaced in each.core.rings]
+            if stops_ring and hosts and not self.stopped:
+                agent = self._random.choice(hosts)
+                self._strike("pause", partial(self._pause_host, frozen=False, agent=agent))
+            if kills_gateway and not self.stopped:
                 self._strike("kill of a gateway", partial(self._kill_gateway, name))
 
         name = self._random.choice(list(self._cluster.gateways))

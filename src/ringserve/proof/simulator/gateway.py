@@ -34,6 +34,7 @@ from ringserve.protocol.control import (
     Verified,
     Verify,
 )
+from ringserve.protocol.fence import RingId
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.memo import Memos
 from ringserve.protocol.sessions import Ended, HeadToGateway, Held, Open
@@ -75,8 +76,8 @@ class Gateway(Process):
         self._memos = Memos(self.memo, partial(setattr, self, "memo"))
         self.mark: Mark | None = None
         self.calls: dict[int, Call] = {}
-        self.after_token: Callable[[], None] | None = None
-        """Called once, soon after a token that is not its stream's last."""
+        self.after_token: Callable[[RingId], None] | None = None
+        """Called once, with its ring, soon after a token that is not its stream's last."""
         self._site = site
         self.incarnation = site.world.random.getrandbits(63)
         self._heads: dict[str, Dialler] = {}
@@ -146,6 +147,7 @@ class Gateway(Process):
         tally = self.core.tally
         reached = self.world.reached
         reached["stream replayed"] += tally.replays
+        reached["ring left early"] += tally.rings_left_early
         reached["request started over on another generation"] += tally.restarts
         reached["stale tokens refused by a gateway"] += tally.stale_messages
         reached["prompt tokens cached"] += sum(each.cached_tokens for each in tally.models.values())
@@ -234,9 +236,10 @@ class Gateway(Process):
             made = text.tokens
             call.copy += text.copy.decode().removeprefix(": copy")
             call.position = Position(name, heading.cached_tokens, call.ring, made, made, 0)
-            if strike := self.after_token:
+            request = self.core.roster.requests.get(text.client)
+            if (strike := self.after_token) and request and request.ring and self.world.chance(0.3):
                 self.after_token = None
-                self.after(0, strike)
+                self.after(0, partial(strike, request.ring.id))
 
     def _begin(self, order: do.Begin) -> None:
         """A resumed stream is recorded with all that its client had, so that the seam is judged."""
@@ -244,6 +247,9 @@ class Gateway(Process):
         call.heading = order.heading
         if call.earlier:
             call.chunks += call.earlier.chunks
+            request = self.core.roster.requests.get(order.client)
+            took_copy = request and request.arrival.ask.copy and request.attempts > 1
+            self.world.reached["stream went on from its copy"] += bool(took_copy)
             self.world.reached["several choices resumed"] += bool(order.heading.several)
 
     def _feed(self, event: Callable[[*Args], None], *args: *Args) -> None:

@@ -1,0 +1,112 @@
+"""A silent ring's streams move before its lease ends, within a budget for false alarms."""
+
+import pytest
+
+from ringserve.gateway.silences import EARLY_SPAN_S
+from ringserve.protocol.sessions import Cancel
+from ringserve.protocol.usage import Delivery
+from tests.gateway.rig import END, SERVING, Rig, begun, load, ring_id
+
+BUSY = {"running": 1, "held_rows": 1000}
+
+
+def cell(rings=4, streams=1):
+    names = [f"r{number}" for number in range(rings)]
+    rig = Rig(load(1, **dict.fromkeys(names, SERVING)))
+    for name in names:
+        rig.report(1, name, **BUSY)
+    return rig, [begun(rig) for _ in range(streams)]
+
+
+def stall(rig, name, seconds, where="middle", **figures):
+    """The head's own host says nothing. With any other, the head reports its missing heartbeats."""
+    rig.silence(1, name)
+    for tick in range(1, round(seconds * 4) + 1):
+        rig.wait(0.25)
+        if where == "middle" and tick > 1:
+            rig.report(1, name, **BUSY | {"unanswered_s": tick / 4} | figures)
+            rig.silence(1, name)
+
+
+def is_left(rig, name):
+    return not rig.core.rings.views[ring_id(1, name)].healthy
+
+
+@pytest.mark.parametrize("where", ["head", "middle"])
+def test_a_stream_moves_within_half_a_second_and_the_waking_ring_adds_no_token(where):
+    rig, [(client, first)] = cell()
+    stall(rig, first.ring.ring, 0.5, where)
+    [_, replay] = rig.opens
+    assert replay.ring != first.ring and (replay.generated, replay.resumed) == (2, True)
+    assert rig.sent[Cancel] == [Cancel(first.ring, first.session)]
+    for opened, index in (first, 2), (replay, 2), (first, 3), (first, 4):
+        rig.give(opened, index)
+    rig.report(1, first.ring.ring, **BUSY)
+    rig.give(first, 5, finish=END)
+    rig.give(replay, 3, finish=END)
+    assert client.text == " t0 t1 t2 t3" and len(rig.opens) == 2
+    assert [bill.completion_tokens for bill in rig.sent[Delivery]] == [4]
+
+
+def test_a_stream_returns_to_its_cache_if_its_ring_wakes_first():
+    rig, [(_, first)] = cell()
+    stall(rig, first.ring.ring, 0.5)
+    rig.report(1, first.ring.ring, **BUSY)
+    assert len(rig.opens) == 3 and rig.opens[-1].ring == first.ring
+
+
+def test_a_ring_that_was_left_stays_left_while_it_is_silent():
+    rig, _ = cell()
+    stall(rig, "r0", 0.5)
+    rig.report(1, "r1", healthy=False)
+    rig.report(1, "r0", unanswered_s=0.75, running=0)
+    assert is_left(rig, "r0")
+
+
+@pytest.mark.parametrize(("rings", "held_rows"), [(1, 0), (4, 130_000)])
+def test_a_ring_is_not_left_early_if_the_others_cannot_soon_read_its_rows(rings, held_rows):
+    rig, _ = cell(rings)
+    stall(rig, "r0", 1.75, held_rows=held_rows)
+    assert not is_left(rig, "r0") and rig.core.healthy
+
+
+@pytest.mark.parametrize(("rings", "most"), [(32, 1), (96, 3)])
+def test_few_rings_are_left_early_at_a_time(rings, most):
+    rig, _ = cell(rings, streams=0)
+    names = [f"r{number}" for number in range(rings // 2)]
+    for name in names:
+        rig.report(1, name, **BUSY, unanswered_s=0.5)
+    assert sum(is_left(rig, name) for name in names) == most
+    rig.wait(EARLY_SPAN_S + 0.25)
+    assert sum(is_left(rig, name) for name in names) == 2 * most
+
+
+@pytest.mark.parametrize("where", ["head", "middle"])
+def test_a_ring_that_keeps_pausing_is_left_once_and_then_only_for_a_longer_silence(where):
+    rig, [(_, first)] = cell()
+    name = first.ring.ring
+    for _ in range(5):
+        stall(rig, name, 0.5, where)
+        rig.report(1, name, **BUSY)
+        rig.wait(10)
+    assert rig.core.tally.rings_left_early == 1
+    stall(rig, name, 1, where)
+    assert is_left(rig, name) and rig.core.tally.rings_left_early == 2
+
+
+def test_neither_an_idle_head_nor_a_late_tick_is_a_silence():
+    rig, [(_, first)] = cell()
+    rig.now += 0.6
+    rig.call("tick")
+    rig.report(1, first.ring.ring, running=0)
+    stall(rig, first.ring.ring, 0.5, "head")
+    assert not rig.core.tally.rings_left_early
+
+
+def test_replays_go_to_the_rings_with_the_fewest_and_not_to_a_sick_one():
+    rig, streams = cell(streams=40)
+    rig.report(1, "r1", **BUSY, replay_rows=5000)
+    rig.report(1, "r2", **BUSY, strain=1.5)
+    rig.report(1, "r3", **BUSY, wait_s=0.5, strain=1)
+    stall(rig, "r0", 0.5)
+    assert {opened.ring.ring for opened in rig.opens[len(streams) :]} == {"r3"}

@@ -1,0 +1,29 @@
+"""What a head tells gateways of a host that pauses."""
+
+from ringserve.gateway.balance import MISSES
+from tests.schedule.model_ring import ModelRing, Shape, offer
+
+
+def test_a_host_that_keeps_pausing_shows_as_strain_and_one_pause_does_not():
+    ring = ModelRing(Shape(check_order=False))
+    offer(ring, 8, 45, 400, 100)
+    ring.run(20)
+    ring.pause("h3", 1)
+    ring.run(5)
+    assert ring.report(1).strain < MISSES
+    for second in range(20):
+        ring.after(second, ring.pause, "h3", 0.4)
+    ring.run(20)
+    assert ring.report(1).strain > MISSES
+
+
+def test_a_head_reports_how_long_its_heartbeats_have_been_missing():
+    ring = ModelRing(Shape())
+    ring.ask(100, 500)
+    ring.run(2)
+    assert not ring.report(1).unanswered_s and ring.report(1).held_rows >= 100
+    ring.pause("h3", 1)
+    ring.run(0.75)
+    assert 0.75 <= ring.report(1).unanswered_s <= 1 and ring.report(1).healthy
+    ring.run(0.3)
+    assert not ring.report(1).unanswered_s
