@@ -523,3 +523,15 @@ def test_a_resend_by_id_is_refused_if_its_header_names_another_generation(genera
     key = str(first.heading.id)
     assert rig.ask("hello", key=key, generation=generation).code == "idempotency_key_reused"
     assert route(rig, "hello", key=key, generation=1) == ring_id(1, "a")
+
+
+def test_no_later_turn_prolongs_a_drain_while_a_further_load_waits():
+    for third in (), (load(3, a=WAITING),):
+        rig = Rig(load(1, a=SERVING))
+        route(rig, "w" + LONG)
+        rig.assign(load(1, a=DRAINING), load(2, a=SERVING), *third)
+        rig.report(1, "a", lap_s=0.18, running=50, tokens_left=100)
+        rig.report(2, "a", spare_rows_per_s=0)
+        assert route(rig, "w" + LONG, "answer", "more", max_tokens=20).generation == 1
+        stays = route(rig, "w" + LONG, "answer", "more", max_tokens=200).generation == 1
+        assert stays == (not third)

@@ -1,10 +1,14 @@
 """A host that was given up comes back as a standby only of plans that had it."""
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
+from ringserve.loader.journal.intent import edit
+from ringserve.loader.journal.records import Entry, Intended
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.diff import on_running_hosts
+from ringserve.protocol.plan.schema import Limits
 from tests.loader.scenes import in_force, loaded, lose, pause, with_standbys
 from tests.loader.world import PIN, World, plan
 
@@ -125,3 +129,41 @@ def test_a_returned_host_stands_by_for_another_model_that_shared_its_stand_in():
     world.run(70)
     lose(world, "h2", 20)
     assert list(world["h1"].running().values()) == ["z"]
+
+
+@pytest.mark.parametrize("amends", [False, True])
+def test_with_no_automatic_spares_a_plan_that_names_the_host_lets_it_back_in(amends):
+    def manual(hosts, standby):
+        return replace(plan("a", {"east": hosts}, standby), limits=Limits(spare_after_s=0))
+
+    world = World()
+    world.load(manual("h1 h2", "h3"))
+    pause(world, "h2", 20)
+    world.run(70)
+    assert world.status().rings[0].standby == ()
+    named = manual("h1 h3", "h2")
+    world.ask(op.Amend(named, PIN)) if amends else world.load(named, force=True)
+    world.run(5)
+    assert world.status().rings[0].standby == ("h2",)
+
+
+def test_a_spare_that_0_11_0_added_to_the_plan_in_force_stays_one():
+    world = with_standbys("h7", {"east": "h1 h2"})
+    lose(world, "h2")
+    written = plan("b", {"east": "h1 h7"}, "h7")
+    world.load(plan("b", {"east": "h1 h7"}, "h7 h2"))
+
+    def as_then(entry):
+        entry = msgpack.decode(entry, type=Entry)
+        if isinstance(record := entry.record, Intended):
+            old = edit(
+                record.intent, lambda t: replace(t, written=written) if t.release == 2 else t
+            )
+            entry = replace(entry, record=replace(record, intent=old))
+        return msgpack.encode(entry)
+
+    world.put_back(map(as_then, world.disk))
+    assert world.core.state.intents[1].want.written == written
+    world["h2"].up = True
+    world.run(70)
+    assert world.status().rings[0].standby == ("h2",)

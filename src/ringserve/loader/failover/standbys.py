@@ -21,6 +21,7 @@ from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review, StandbyChecks, placement_s
 from ringserve.loader.rollout import preflight
 from ringserve.protocol.control import RingState
+from ringserve.protocol.plan.schema import Plan
 
 RETRY_FAILED_S = 60.0
 """A standby whose stages failed to start is passed over for this long."""
@@ -34,6 +35,15 @@ def dismiss(review: Review, host: str) -> None:
     """Forget that the host was given up, so that it stands by only where a plan says so."""
     state = review.state
     review.journal.write(records.RestingSet(state.resting_hosts, state.resting_rings, host))
+
+
+def readmit(review: Review, plan: Plan) -> None:
+    """Where no host becomes a spare by itself, a new plan vouches for its standbys."""
+    named = {host for ring in plan.rings for host in ring.standby if host not in ring.hosts}
+    for host in (
+        sorted(named & review.state.given_up.keys()) if not plan.limits.spare_after_s else ()
+    ):
+        dismiss(review, host)
 
 
 def dismiss_unplanned(review: Review) -> None:

@@ -8,8 +8,12 @@
 No list is stored, so none can be out of date.
 """
 
+from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
+from ringserve.loader.journal.intent import Target
 from ringserve.loader.journal.live import LiveRing
 from ringserve.protocol.plan.schema import Ring
 
@@ -24,7 +28,7 @@ class Spares:
         for number, live in state.live.items():
             wanted = (each for each in state.intent(live).wanted() if each.generation == number)
             for target in (live.target, *wanted):
-                self._written |= {(number, ring.name): ring for ring in target.written.rings}
+                self._written |= {(number, ring.name): ring for ring in _written_rings(target)}
         # One that has come back may stand in for another in one generation, and not yet in all.
         moved = {*state.given_up, *map(state.replaced.get, state.given_up)}
         self.named = [
@@ -64,3 +68,11 @@ class Spares:
             or (live.lineage != ring.lineage and self._state.is_wanted(live))
         )
         return tuple(dict.fromkeys((*written.standby, *sorted(freed))))
+
+
+def _written_rings(target: Target) -> Iterator[Ring]:
+    """Before 0.12.0, a host that returned was added to the list of the plan in force."""
+    added = {ring.name: ring.standby for ring in target.plan.rings}
+    for ring in target.written.rings:
+        standby = tuple(dict.fromkeys(ring.standby + added.get(ring.name, ())))
+        yield ring if standby == ring.standby else replace(ring, standby=standby)

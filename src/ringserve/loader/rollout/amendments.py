@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.loader import models
-from ringserve.loader.failover import placements
+from ringserve.loader.failover import placements, standbys
 from ringserve.loader.journal import generations
 from ringserve.loader.journal import intent as intents
 from ringserve.loader.journal.live import LiveLoad
@@ -72,6 +72,7 @@ def amend(
         changed |= _change_all_but_hosts(review, request, live, plan)
         for ring, hosts in moving:
             placements.begin(review, request, ring, hosts)
+        standbys.readmit(review, plan)
         if request.private_url:
             review.private_urls[plan.model] = request.private_url
         loads.try_again(review, live, changed=changed)

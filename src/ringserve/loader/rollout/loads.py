@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import renewed
 from ringserve.loader import models
-from ringserve.loader.failover import placements
+from ringserve.loader.failover import placements, standbys
 from ringserve.loader.journal import generations, records
 from ringserve.loader.journal import intent as intents
 from ringserve.loader.journal.generations import LARGEST, note
@@ -82,6 +82,7 @@ def _save(review: Review, request: operator.Save) -> Saved | Progress:
         intent = (intents.load_next if request.next else intents.load)(intent, target)
     _supersede(review, lineage, intent, number)
     _keep_drains(review, lineage, plan.name)
+    standbys.readmit(review, plan)
     return Saved(number, notes=notes, warnings=placements.stranded_answers(review, lineage, plan))
 
 
