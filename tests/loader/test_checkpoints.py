@@ -199,3 +199,22 @@ def test_a_load_that_waited_follows_a_takeover_only_to_a_standby_that_it_names(s
         assert world.answer(waiting).generation == 3 and serving(world) == {("c", "h1", "h3")}
     else:
         assert "names host h2" in why(world.answer(waiting)) and weights(world) == {"b"}
+
+
+def test_a_load_of_which_only_some_rings_served_has_not_succeeded():
+    world = loaded("a", TWO)
+    world["h2"].slow_starts.add("b")
+    waiting = world.begin(op.Wait(begin(world, plan("b", TWO, rings_at_a_time=1)).generation))
+    assert weights(world) == {"a", "b"}
+    world.save(plan("c", TWO))
+    assert "superseded by generation 3" in why(world.answer(waiting))
+
+
+def test_the_next_load_does_not_wait_for_a_rollback_that_has_ended_unserved():
+    world = loaded("ab")
+    world["h1"].slow_starts.update("ac")
+    roll_back(world)
+    assert world.load(plan("c", EAST, place_s=5)).restores == 5
+    waiting = world.begin(op.Wait(begin(world, plan("d", EAST), next=True).generation))
+    world.ask(op.Unload(5))
+    assert world.answer(waiting) == op.Settled(6)

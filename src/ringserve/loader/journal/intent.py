@@ -65,7 +65,7 @@ class Intent(Struct, frozen=True):
 
     @property
     def under_way(self) -> bool:
-        return self.pending or self.rollback > self.floor
+        return self.pending or (self.want is not None and self.rollback > self.floor)
 
     @property
     def newest(self) -> Target | None:

@@ -415,7 +415,7 @@ def _successor(state: State, load: LiveLoad) -> int:
     """The later load that took over from one which served, or 0. A rollback rejects it instead."""
     intent = state.intent(load)
     is_rejected = load.failed or load.held or load.outcome.startswith(UNLOADED)
-    if is_rejected or not (load.has_served and intent.want):
+    if is_rejected or not (load.was_good and load.has_served and intent.want):
         return 0
     later = intent.want.generation
     return later if intent.rollback <= load.generation < later else 0
