@@ -116,11 +116,10 @@ INLINE int product_tiles(const Step *step, int64_t panel, int64_t row, int64_t e
 }
 
 /* Only a panel's first pass would wait for memory. So its passes together fetch the panel that this
- * thread will most likely take next. A lone pass has no time to spare, and fetches its own. */
+ * thread will most likely take next. */
 APART int product(const Model *model, const Step *step, int64_t panel, int64_t row, int64_t end) {
-    const char *own = (char *)step->weights + panel * step->panel_bytes;
     int64_t passes = DIVIDE_UP(end - row, TILE_ROWS) * (LANES / WIDTH);
-    Ahead ahead = {own + (end - row <= TILE_ROWS ? 4096 : model->threads * step->panel_bytes),
+    Ahead ahead = {(char *)step->weights + (panel + model->threads) * step->panel_bytes,
                    DIVIDE_UP(4 * LANES, passes)};
     switch (step->weight_bytes) {
     case 1: return product_tiles(step, panel, row, end, ahead, QUARTERS);
