@@ -4,7 +4,8 @@
 
 Gateways, agents and heads are the real cores. Stages and links are the model of
 `tests/schedule/model_ring.py`, and the loader is a script. A ring costs about a fifth of a core.
-The cell warms up once, and each case is then played in a fork of it. A case is a scene, and any of:
+`--shards` divides that among processes. The cell warms up once, and each case is then played
+in a fork of it. A case is a scene, and any of:
 
     starved            from 20 s before it, rings lose a median of 3% of their time, some far more
     length_s=40        another value for a field of the scene
@@ -21,10 +22,15 @@ import importlib
 import itertools
 import math
 import multiprocessing
+import queue
+import sys
 import time
 from collections import Counter
+from contextlib import suppress
 from random import Random
 from statistics import NormalDist
+
+import psutil
 
 from bench.simulated_reload import ANSWER_WORD, HOPS, HexTokenizer
 from ringserve.gateway import instructions as do
@@ -56,6 +62,9 @@ STARVED_LEAD_S = 20
 STOLEN = NormalDist(math.log(0.03), 1.1)
 """The logarithm of the share of time that a starved ring loses, as measured on 84 rings."""
 TAIL_S = 8
+FORK = multiprocessing.get_context("fork")
+inboxes = []
+"""For each case and for the warm-up, two lists of every shard's inbox. Forks inherit them."""
 
 
 class LightRing(ModelRing):
@@ -73,24 +82,27 @@ class LightRing(ModelRing):
     def _carry_out(self, host):
         out = self.cores[host].out
         if host == "h0" and out and self.origin is not None:
-            at, gateways = self.now - self.origin, self.cell.gateways
             for order in (each for each in out if type(each) is ToGateway):
-                gateway, message = gateways[order.gateway], order.message
-                self.cell.at(at, gateway.tell, "from_head", self.head_host, message)
+                self._tell(order.gateway, "tell", "from_head", self.head_host, order.message)
             out[:] = [each for each in out if type(each) is not ToGateway]
         super()._carry_out(host)
 
+    def _tell(self, gateway, *call):
+        self.cell.post(gateway, self.now - self.origin, call)
+
     def hear(self, event, *arguments):
-        self.after(0, self._call, "h0", event, *arguments)
+        self._call("h0", event, *arguments)
 
     def link(self, gateway):
         """A head that is stopped answers no dial."""
         if self.now < (awake_at := self._paused.get("h0", 0)):
             self.after(awake_at - self.now, self.link, gateway)
         else:
-            self._call("h0", "gateway_joined", gateway.number)
-            gateway.linked.add(self)
-            self.cell.at(self.now - self.origin, gateway.tell, "head_linked", self.head_host)
+            self._call("h0", "gateway_joined", gateway)
+            self._tell(gateway, "link", self.head_host)
+
+    def unlink(self, gateway):
+        self.cores["h0"].gateway_left(gateway)
 
     def pause(self, host, seconds):
         super().pause(host, max(seconds, self._paused.get(host, 0) - self.now))
@@ -117,9 +129,8 @@ class Front:
                     self._time(self.open[client][0], text, tokens)
                     if finish:
                         self._end(client, None)
-                case do.ToHead(host, message) if cell.hosts[host][0] in self.linked:
-                    cell.hosts[host][0].hear("from_gateway", self.number, message)
-                    cell.counts["messages to heads"] += 1
+                case do.ToHead(host, message) if host in self.linked:
+                    cell.post(host, None, ("hear", "from_gateway", self.number, message))
                 case do.Begin(client, heading):
                     self.open[client][0].cached_tokens = heading.cached_tokens
                 case do.Placed(client) if self.open[client][0].tokens:
@@ -132,7 +143,7 @@ class Front:
                 case do.Drain(host):
                     cell.at(now + 0.001, self.tell, "head_drained", host)
                 case do.Dial(host, address):
-                    self._dial(cell.hosts[host][0], address)
+                    self._dial(host, address)
                 case do.LoadTokenizer(load):
                     cell.at(now, self.tell, "tokenizer_loaded", load, HexTokenizer())
                 case do.ToLoader(control.GatewayStatus()):
@@ -140,12 +151,16 @@ class Front:
         self.core.out.clear()
         cell.counts[event] += 1
 
-    def _dial(self, ring, address):
-        if ring in self.linked:
-            self.linked.remove(ring)
-            ring.cores["h0"].gateway_left(self.number)
+    def link(self, host):
+        self.linked.add(host)
+        self.tell("head_linked", host)
+
+    def _dial(self, host, address):
+        if host in self.linked:
+            self.linked.remove(host)
+            self.cell.post(host, None, ("unlink", self.number))
         if address:
-            ring.after(0, ring.link, self)
+            self.cell.post(host, None, ("link", self.number))
 
     def _time(self, request, text, tokens):
         now = self.cell.now
@@ -164,41 +179,69 @@ class Front:
 
 
 class Cell:
-    def __init__(self, args, shape, traffic):
+    """Every `args.shards`-th ring, gateway and conversation. Each shard has a process."""
+
+    def __init__(self, args, shape, traffic, shard=0):
         self.now, self.events, self.order = 0.0, [], itertools.count()
-        self.args, self.random = args, Random(args.seed)
+        self.args, self.shard, self.random = args, shard, Random(args.seed + 1000 * shard)
         self.requests, self.counts, self.retries = [], Counter(), 0
         rings = place([shape.layers] * args.rings, shape.stages_per_host)
         self.shape, self.plan = shape, Plan("model", "/model", rings, limits=shape.limits)
-        self.gateways = [Front(self, number) for number in range(args.gateways or args.rings)]
-        self.rings = [LightRing(self, ring, shape, self.random.random()) for ring in rings]
+        numbers, own = range(args.gateways), slice(shard, None, args.shards)
+        self.gateways = [Front(self, number) for number in numbers[own]]
+        self.rings = [LightRing(self, ring, shape, self.random.random()) for ring in rings[own]]
         self.hosts = {
             host: (light, f"h{number}")
-            for ring, light in zip(rings, self.rings, strict=True)
+            for ring, light in zip(rings[own], self.rings, strict=True)
             for number, host in enumerate(ring.hosts)
         }
+        self.nodes = {ring.head_host: ring for ring in self.rings}
+        self.nodes |= {gateway.number: gateway for gateway in self.gateways}
+        self.shard_of = {number: number % args.shards for number in numbers}
+        self.shard_of |= {ring.hosts[0]: n % args.shards for n, ring in enumerate(rings)}
+        self.mail = [[] for _ in range(args.shards)]
         self.assign({1: RingState.SERVING})
-        self.traffic = traffic
-        self.crowds = [*scenes.crowds((), args.warm)]
-        arrivals = crowded(self.traffic.arrivals(args.rate * args.rings), self.crowds)
-        self.at(1, self.start, enumerate(arrivals))
+        self.traffic, self.crowds = traffic, [*scenes.crowds((), args.warm)]
+        arrivals = enumerate(crowded(traffic.arrivals(args.rate * args.rings), self.crowds))
+        self.at(1, self.start, itertools.islice(arrivals, shard, None, args.shards))
 
     def at(self, time, action, *arguments):
         heapq.heappush(self.events, (max(time, self.now), next(self.order), action, arguments))
 
-    def run(self, until):
+    def post(self, to, time, call):
+        """Call a method of a gateway at a time, or of a ring when it next runs."""
+        if to not in self.nodes:
+            self.mail[self.shard_of[to]].append((to, time, call))
+        elif time is None:
+            self.nodes[to].after(0, getattr(self.nodes[to], call[0]), *call[1:])
+        else:
+            self.at(time, getattr(self.nodes[to], call[0]), *call[1:])
+
+    def run(self, until, inboxes=([None], [None])):
+        """Shards swap mail after each slice. None is more than one ahead, so two inboxes do."""
+        turns = itertools.cycle(inboxes)
         while (end := self.now + SLICE_S) <= until:
             for ring in self.rings:
                 ring.run(ring.origin + end - ring.now)
+            self._swap_mail(next(turns))
             while self.events[0][0] <= end:
                 self.now, _, action, arguments = heapq.heappop(self.events)
                 action(*arguments)
             self.now = end
 
+    def _swap_mail(self, inboxes):
+        others = [shard for shard in range(len(inboxes)) if shard != self.shard]
+        for shard in others:
+            inboxes[shard].put((self.shard, self.mail[shard]))
+            self.mail[shard] = []
+        for _, letters in sorted(inboxes[self.shard].get() for _ in others):
+            for letter in letters:
+                self.post(*letter)
+
     # The loader
 
     def assign(self, states):
-        names = [ring.name for ring in self.rings]
+        names = [ring.name for ring in self.plan.rings]
         loads = tuple(
             control.AssignedLoad(
                 control.Load(number, number, self.plan, self.shape.pin(number)),
@@ -207,7 +250,7 @@ class Cell:
             )
             for number, state in states.items()
         )
-        addresses = {ring.head_host: "host:1" for ring in self.rings}
+        addresses = {ring.hosts[0]: "host:1" for ring in self.plan.rings}
         news = control.Assignment(1, next(self.order), max(states), loads, Tombstones(), addresses)
         for gateway in self.gateways:
             gateway.tell("from_loader", control.Current(self.now, lease_s=86_400))
@@ -264,8 +307,8 @@ def starvation(rings, until_s, random):
             yield from scenes.repeated(act, host, 0, until_s, random)
 
 
-def play(case):
-    name, *words = case.split("+")
+def play(number):
+    name, *words = cell.args.cases[number].split("+")
     for key, value in (word.split("=") for word in words if "=" in word):
         module, _, constant = key.rpartition(".")
         value = float(value) if "." in value else int(value)
@@ -279,22 +322,37 @@ def play(case):
     at = cell.args.warm + STARVED_LEAD_S * ("starved" in words)
     end = at + scene.length_s + TAIL_S
     cell.retries, cell.crowds[:] = scene.retries, [*cell.crowds, [*scenes.crowds([name], at)][-1]]
-    strikes = [*scenes.strikes([name], at, rings, len(cell.gateways), random)]
+    strikes = [*scenes.strikes([name], at, rings, cell.args.gateways, random)]
     strikes += starvation(rings, end, random) if "starved" in words else ()
     for strike in (each for each in strikes if each.at_s >= cell.args.warm):
         cell.at(strike.at_s, cell.strike, *strike[1:])
     began, cpu_s, counts = cell.now, time.process_time(), cell.counts.copy()
-    cell.run(end)
+    cell.run(end, inboxes[number])
     for request in (each for each in cell.requests if each.error == UNFINISHED):
         request.end = cell.now
-    figures = of_scene(cell.requests, at, scene, len(rings)) | {"name": case}
-    heard = (cell.counts - counts)["from_head"] / (end - began) / len(cell.gateways)
-    cost = f"{heard:,.0f} messages/s to a gateway; {time.process_time() - cpu_s:.0f} s of CPU"
-    return "\n".join(f"{a:13} {b}" for a, b in (*scene_lines(figures), ("  cost", cost)))
+    heard = (cell.counts - counts)["from_head"] / (end - began) / cell.args.gateways
+    return number, at, scene, cell.requests, heard, time.process_time() - cpu_s
+
+
+def play_shard(args, shard, results):
+    global cell
+    shape = Shape(wire_us=13.7, check_order=False, **HOPS[args.hops])
+    cell = Cell(args, shape, ChatTraffic(args.seed, MIXES[args.mix]), shard)
+    cell.run(args.warm, inboxes[-1])
+    with FORK.Pool(args.processes, maxtasksperchild=1) as pool:
+        for result in pool.imap_unordered(play, range(len(args.cases))):
+            results.put(result)
+
+
+def show(case, parts, rings):
+    _, (at, *_), (scene, *_), requests, heard, cpu_s = zip(*parts, strict=True)
+    figures = of_scene([*itertools.chain(*requests)], at, scene, rings) | {"name": case}
+    cost = f"{sum(heard):,.0f} messages/s to a gateway; {sum(cpu_s):.0f} s of CPU"
+    for name, text in (*scene_lines(figures), ("  cost", cost)):
+        print(f"{name:13} {text}", flush=True)
 
 
 def main():
-    global cell
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("cases", nargs="+")
     parser.add_argument("--rings", type=int, default=10)
@@ -305,15 +363,26 @@ def main():
     parser.add_argument("--warm", type=float, default=scenes.WARM_S)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--shards", type=int, default=1, help="processes that share each case")
     args = parser.parse_args()
+    args.gateways = args.gateways or args.rings
     gc.disable()  # A collection would copy every page that a fork shares.
-    shape = Shape(wire_us=13.7, check_order=False, **HOPS[args.hops])
-    cell = Cell(args, shape, ChatTraffic(args.seed, MIXES[args.mix]))
-    cell.run(args.warm)
-    print(f"{args.rings} light rings, warm after {time.process_time():.0f} s of CPU", flush=True)
-    with multiprocessing.get_context("fork").Pool(args.processes, maxtasksperchild=1) as pool:
-        for lines in pool.imap_unordered(play, args.cases):
-            print(lines, flush=True)
+    for _ in (*args.cases, "the warm-up"):
+        inboxes.append([[FORK.Queue() for _ in range(args.shards)] for _ in range(2)])
+    results, parts = FORK.Queue(), [[] for _ in args.cases]
+    shards = [FORK.Process(target=play_shard, args=(args, n, results)) for n in range(args.shards)]
+    for shard in shards:
+        shard.start()
+    while sum(map(len, parts)) < args.shards * len(args.cases):
+        if any(shard.exitcode for shard in shards):
+            for process in psutil.Process().children(recursive=True):
+                process.kill()  # The others would wait for its mail for ever.
+            sys.exit(1)
+        with suppress(queue.Empty):
+            part = results.get(timeout=1)
+            parts[number := part[0]].append(part)
+            if len(parts[number]) == args.shards:
+                show(args.cases[number], parts[number], args.rings)
 
 
 if __name__ == "__main__":

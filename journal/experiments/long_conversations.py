@@ -60,7 +60,7 @@ def keep_at_home(cell):
 def run(case):
     rate, *options = case.split("+")
     shape = Shape((1, 1), 1, batch_ms=20, row_us=1000, check_order=False)
-    args = Namespace(rings=RINGS, gateways=3, rate=float(rate) / RINGS, seed=1, warm=0)
+    args = Namespace(rings=RINGS, gateways=3, rate=float(rate) / RINGS, seed=1, warm=0, shards=1)
     cell = light_cell.Cell(args, shape, Long())
     cell.retries = 0 if "patient" in options else 2
     if "stay" in options:

@@ -118,6 +118,8 @@ def test_light_rings_play_a_scene():
         "200",
         "--warm",
         "8",
+        "--shards",
+        "2",
         "lose-host+length_s=5",
     ]
     said = subprocess.check_output([sys.executable, *argv], text=True)
