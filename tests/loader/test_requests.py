@@ -14,6 +14,34 @@ def test_a_repeated_save_makes_one_load_and_passes_its_own_guard(world):
     assert "generation is 2, not 1" in world.ask(replace(save, load_id=8)).message
 
 
+def test_a_repeat_of_a_save_that_joined_a_canary_does_not_undo_its_abort(world):
+    world.load(plan("b"), share=0.1)
+    save = op.Save(7, plan("b"), PIN, share=0.3, change_id=7)
+    assert world.ask(save) == op.Saved(2, joined=True)
+    world.ask(op.Abort(2))
+    world.restart()
+    assert world.ask(save) == op.Saved(2, joined=True)
+    assert 3 not in world.states()
+
+
+def test_a_repeat_of_a_rollback_that_changed_nothing_spares_a_later_load(world):
+    world.load(plan("b"))
+    world.ask(op.Wait(world.roll_back().generation))
+    rollback = op.Rollback(70, 0, change_id=70)
+    assert (first := world.ask(rollback)).joined
+    world.load(plan("c"))
+    world.restart()
+    assert world.ask(rollback) == first
+    assert max(world.states()) == 4
+
+
+def test_a_repeated_slowdown_does_not_undo_a_later_one(world):
+    world.ask(slow := op.Slow("east", 1, 5, change_id=7))
+    world.ask(op.Slow("east", 1, 1, change_id=8))
+    assert world.ask(slow) == op.Done()
+    assert world["h2"].known.slowdowns == ()
+
+
 @pytest.mark.parametrize(
     ("request_", "words"),
     [

@@ -80,6 +80,7 @@ _UNDOABLE = (
     | operator.Share
     | operator.Drain
     | operator.Undrain
+    | operator.Slow
 )
 """Requests that a later one may undo, and that would undo it in turn if they were made again."""
 _READS = operator.GetStatus | operator.GetHistory | operator.GetLoad | operator.CheckHosts

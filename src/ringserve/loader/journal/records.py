@@ -206,7 +206,7 @@ class ChangeBegan(Struct, frozen=True, tag=True):
 
     change_id: int
     generation: int = 0
-    """The one that it amends."""
+    """The one that it amends, or the load that it has joined."""
 
 
 class Noted(Struct, frozen=True, tag=True):

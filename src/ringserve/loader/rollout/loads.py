@@ -56,6 +56,8 @@ def _save(review: Review, request: operator.Save) -> Saved | Progress:
     # Safeguard: a repeated save makes one load
     if saved := _saved_as(state, request.load_id):
         return Saved(saved)
+    if joined := state.changes.get(request.change_id):
+        return Saved(joined, joined=True)
     if not request.force and sameness.is_moving_to(state, request.plan, request.pin):
         return Progress("waiting for the stages that are moving")
     lineage, plan, notes, same = examine(review, request)
@@ -207,8 +209,15 @@ def _join(review: Review, request: operator.Save, live: LiveLoad) -> Saved:
         plan, _ = placements.as_placed(review, live.lineage, intent.queued.written)
         target = replace(intent.queued, plan=plan)
         _supersede(review, live.lineage, intents.load(intent, target), live.generation)
-    try_again(review, live)
+    _note_join(review, request, live)
     return Saved(live.generation, joined=True)
+
+
+def _note_join(review: Review, request: Change, live: LiveLoad) -> None:
+    """After a later change, a repeat of this request would otherwise make a new load."""
+    try_again(review, live)
+    if request.change_id:
+        review.journal.write(records.ChangeBegan(request.change_id, live.generation))
 
 
 def _await_rest(review: Review, lineage: int, request: operator.Save) -> Progress | None:
@@ -260,9 +269,10 @@ def _keep_drains(review: Review, lineage: int, name: str) -> None:
 
 def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
     state = review.state
-    if saved := _saved_as(state, request.load_id):
-        load = state.load(saved)
-        return Saved(saved, rolls_back=load.load.rolls_back if load else request.generation)
+    joined = state.changes.get(request.change_id, 0)
+    if saved := joined or _saved_as(state, request.load_id):
+        rolls_back = load.load.rolls_back if (load := state.load(saved)) else request.generation
+        return Saved(saved, bool(joined), rolls_back=rolls_back)
     lineage, earlier = _earlier(state, request)
     intent = state.intents.get(lineage, Intent())
     number = generations.next_number(state, request.at_least)
@@ -281,7 +291,7 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
         live = state.live[intent.good.generation]
         if request.if_generation != live.load.follows:
             models.guard(state, request, lineage)
-        try_again(review, live)
+        _note_join(review, request, live)
         return replace(saved_as, generation=live.generation, joined=True)
     models.guard(state, request, lineage)
     pin = renewed(earlier.load.pin)
