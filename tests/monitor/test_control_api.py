@@ -1,6 +1,7 @@
 """The control API and its client, against real loaders."""
 
 import json
+import shutil
 import threading
 from types import SimpleNamespace
 
@@ -119,6 +120,9 @@ def test_a_repeat_with_the_same_key_makes_no_second_change_even_after_a_restart(
     assert "undrained it meanwhile" in send(url, "POST", "drain", key="b", json=drain).text
     assert not admin.status().rings[0].drained
     assert send(url, "POST", "load", key="c", json=body).status_code == 409
+    shutil.rmtree(body["weights"])
+    assert send(url, "POST", "load", key="a", json=body).json()["generation"] == 2
+    assert send(url, "POST", "load", key="d", json=body).status_code == 400
 
 
 def test_a_call_outlasts_the_hold_and_the_loader_that_took_it(cluster):

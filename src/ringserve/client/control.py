@@ -26,7 +26,7 @@ from ringserve.protocol.operator import Done, Fetched, GetLoad, Saved, Unloaded
 from ringserve.protocol.plan.diff import on_running_hosts
 from ringserve.protocol.plan.expand import plan_toml
 from ringserve.protocol.plan.schema import Plan
-from ringserve.protocol.plan.values import NAME
+from ringserve.protocol.plan.values import NAME, PlanError
 from ringserve.protocol.usage import FEWEST_KEPT, Accept, Gap, Keep, Number, Query
 from ringserve.system.errors import OptionError
 
@@ -158,9 +158,15 @@ class Control:
         check_load(hold, amend=amend, replaces=replace, label=label, next=next)
         if not (plan or weights):
             raise OptionError("give `weights`, a `plan`, or both")
-        pinned, pin, private_url = pinning.pin(
-            self.link.identity, plan or self.plan(model), weights, manifest, model
-        )
+        try:
+            pinned, pin, private_url = pinning.pin(
+                self.link.identity, plan or self.plan(model), weights, manifest, model
+            )
+        except PlanError:  # If this is a repeat, its weights may have been deleted since.
+            repeated = GetLoad(0, change_id=self.link.change_id)
+            if not (made := repeated.change_id and self.link.call(repeated, Fetched).load):
+                raise
+            pinned, pin, private_url = made.plan, made.pin, ""
         if keep_hosts:
             pinned = self.on_running_hosts(pinned, amend=amend, replaces=replace)
         return self.save(

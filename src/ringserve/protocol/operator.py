@@ -262,6 +262,8 @@ class GetLoad(Struct, frozen=True, tag=True):
     model: str = ""
     compared: tuple[Plan, Pin] | None = None
     """Also say what a load of these would do to that model now."""
+    change_id: int = 0
+    """With `which` 0: the load that the keyed change with this id has made or joined."""
 
 
 class Fetched(Struct, frozen=True, tag=True):

@@ -54,7 +54,7 @@ def save(review: Review, request: operator.Save) -> Saved | Progress:
 def _save(review: Review, request: operator.Save) -> Saved | Progress:
     state = review.state
     # Safeguard: a repeated save makes one load
-    if saved := _saved_as(state, request.load_id):
+    if saved := saved_with(state, request.load_id):
         return Saved(saved)
     if joined := state.changes.get(request.change_id):
         return Saved(joined, joined=True)
@@ -182,7 +182,7 @@ def try_again(review: Review, live: LiveLoad, *, changed: bool = False) -> None:
         review.journal.write(records.AmendmentUndone(live.generation, ""))
 
 
-def _saved_as(state: State, load_id: int) -> int:
+def saved_with(state: State, load_id: int) -> int:
     ids = {live.load.load_id: generation for generation, live in state.live.items()}
     return (ids | {past.load_id: g for g, past in state.past.items()}).get(load_id, 0)
 
@@ -270,7 +270,7 @@ def _keep_drains(review: Review, lineage: int, name: str) -> None:
 def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
     state = review.state
     joined = state.changes.get(request.change_id, 0)
-    if saved := joined or _saved_as(state, request.load_id):
+    if saved := joined or saved_with(state, request.load_id):
         rolls_back = load.load.rolls_back if (load := state.load(saved)) else request.generation
         return Saved(saved, bool(joined), rolls_back=rolls_back)
     lineage, earlier = _earlier(state, request)

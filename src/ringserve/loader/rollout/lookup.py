@@ -10,7 +10,7 @@ from ringserve.loader.journal.spares import Spares
 from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review
 from ringserve.loader.rollout import amendments, sameness
-from ringserve.loader.rollout.loads import undoes, way_back
+from ringserve.loader.rollout.loads import saved_with, undoes, way_back
 from ringserve.protocol import operator
 from ringserve.protocol.plan.diff import swap_stops_all
 from ringserve.protocol.plan.schema import Plan, Ring
@@ -23,7 +23,8 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
     names = models.live(state)
     load, target = None, None
     if isinstance(request.which, int):
-        load = state.load(request.which)
+        made = state.changes.get(request.change_id) or saved_with(state, request.change_id)
+        load = state.load(made if request.change_id else request.which)
     elif request.which == "read":
         for _, each in sorted((state.recent | state.live).items()):
             if each.load.plan.model == request.model and not each.load.rolls_back:
