@@ -26,6 +26,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [One planner over stages and links](decisions/planner.md) | 2027-01-06 | `head` | Stands |
 | [The schedule](decisions/schedule.md) | 2027-01-05 | `head` | Replaced by [planner](decisions/planner.md) |
 | [The schedule through a reload, and past the knee](decisions/schedule-reloads.md) | 2027-01-05 | `head` | Replaced by [planner](decisions/planner.md) and [overload](decisions/overload.md) |
+| [Prefill pauses between layers](decisions/pauses.md) | 2027-01-10 | `host` | Stands |
 | [Running ahead of the stages](decisions/running-ahead.md) | 2027-01-05 | `head` | In part: Lent pages are gone, and the notice is 3 ms: see [links](decisions/links.md) and [planner](decisions/planner.md) |
 | [Warming a new generation's cache](decisions/reload-warming.md) | 2027-01-06 | `gateway` | Stands |
 | [One owner for device memory, and reloads that borrow](decisions/device-memory.md) | 2027-01-08 | `host` | Stands |

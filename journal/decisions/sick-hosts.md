@@ -108,3 +108,39 @@ reload. Stage costs rose from 6 ms to as much as 300 ms, and none was called slo
 But one overloaded head was suspected twice, for under a second, because its probes were late. A longer delay would
 have moved it, as the check saw. So the finding stays open. More patience for a strained ring was not built: it would
 delay every real takeover on a busy machine, and there was no move to test it against.
+
+## Fewer rules
+
+Stalls and slowness each had their own way to compare a host with the others: medians, peaks, two kinds of past, and a
+test that the bad places stand out. They now share one function, `stand_out`. A host's own past only seeds the loader's.
+The two ways to give a suspect more time, one in the judge and one in the moves, are now one wait in the judge. All 202
+scenes of the loader's core passed unchanged. On a machine where every agent was starved, the old judge ran beside the
+new one on the same evidence, and both blamed nobody. The saving is only about 80 lines. Most of the judge reads stops
+and cuts, and each of those cases has a scene that a simpler rule would fail.
+
+## A shortage that spends standbys
+
+A stress run had lost both standbys when all rings were far short of CPU. `experiments/shared_shortage.py` did not
+repeat that: three rings on one core, beside 150, 300 or 450 busy loops, began no move in a minute under the old rules.
+That is one run each. So the new rule rests on the core's scenes, where starved hosts that fall silent in turn did lose
+the standby.
+
+| While most hosts are starved, a stop counts after | Result |
+|---|---|
+| 9 s, as before | Hosts that fall silent in turn for longer spend the standby |
+| 120 s, if the host still reports or the standby is starved too | On a crowded machine, a real cut waited for the shortage to end: 56 s in one test, and three of 18 failed |
+| **120 s only if another starved host has been silent too within a minute, and came back** | Both cases pass |
+
+The wrong guess was that starvation explains any stop. A starved host that reports on time shows that the shortage is
+too mild to stop rows for 9 s.
+
+## A quicker takeover
+
+A trace in slowed time showed where a takeover's 2.2 s went: about 0.7 s to notice, 1.21 s to copy the weights, 0.02 s
+to commit, and 0.32 s for the probes and the survey.
+
+- Silence was noticed at a tick, 0.5 to 0.75 s after the last pulse, and the later of two neighbours counted. A timer
+  now reports it at 0.5 s. It is set only once a pulse is missing, so a sound ring has no more wake-ups.
+- The first probe went round alone, so that no prefill probe could overtake it. All four now go in the decode lane, back
+  to back.
+- Noticing at 0.25 s was rejected on paper. Every stall of 200 ms would then begin a move.
