@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import ssl
 from unittest.mock import Mock
 
@@ -69,9 +70,24 @@ def test_small_bodies_wait_their_turn_in_order_and_are_soon_refused(monkeypatch)
             if number > 2:
                 await asyncio.sleep(0)
         assert [opened.options.max_tokens for opened in front.opens] == [1, 2, 3, 4, 5]
-        monkeypatch.setattr(site, "PATIENCE_S", 0)
+        monkeypatch.setattr(site.time, "thread_time", lambda: math.inf)
         await until(lambda: transports[-1].write.called)
-        assert transports[-1].write.call_args.args[0].startswith(b"HTTP/1.1 503")
+        assert transports[-1].write.call_args.args[0].startswith(b"HTTP/1.1 429")
+
+    asyncio.run(main())
+
+
+def test_a_stalled_machine_refuses_no_burst_of_small_bodies(monkeypatch):
+    monkeypatch.setattr(site, "TURN_S", 0)
+
+    async def main():
+        front, now = Front(connections=20), clock.now
+        for _ in range(5):
+            send(front, post())
+        monkeypatch.setattr(clock, "now", lambda: now() + 3 * site.BACKLOG_S)
+        for _ in range(5):
+            await asyncio.sleep(0)
+        assert len(front.opens) == 5
 
     asyncio.run(main())
 

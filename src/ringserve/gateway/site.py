@@ -42,7 +42,6 @@ from ringserve.gateway.parse_pool import ParsePool, timed
 from ringserve.gateway.placing import INLINE_SIZE
 from ringserve.gateway.reply import JSON, Reply
 from ringserve.gateway.requests import Arrival
-from ringserve.gateway.saturation import PATIENCE_S
 from ringserve.gateway.tenants import ANYONE, BUDGET_BYTES, REQUEST_BYTES, ApiKeys, Budget
 from ringserve.gateway.web.connection import METRICS_TYPE, Connection, Exchange
 from ringserve.protocol.control import Load
@@ -55,6 +54,8 @@ INLINE_BYTES = 64 << 10
 """A larger body is parsed away from the streams."""
 TURN_S = 0.02
 """Any other waits for the next turn of the event loop, once this one has parsed for so long."""
+BACKLOG_S = 3.0
+"""It is refused after so much processor time. A stalled machine thus refuses no burst."""
 PARSE_S = 30.0
 """A body that is not parsed by then is refused, so that a stream's status line is still in time."""
 VALUE_BYTES = 128
@@ -190,7 +191,7 @@ class Site:
             if self._core.saturation.is_full and not self._busy_connections.is_small(
                 exchange.tenant
             ):
-                raise _full()
+                raise ApiError("gateway_full", "this gateway is full; send the request to another")
             self.charge(exchange, REQUEST_BYTES + exchange.head_bytes)
             self._busy_connections.take(exchange.tenant, 1)
             exchange.seated = True
@@ -248,9 +249,7 @@ class Site:
     def refuse_unparsed(self, now: float) -> None:
         for exchange, (connection, since) in list(self._parsing.items()):
             if now - since > PARSE_S:
-                del self._parsing[exchange]
-                text = "the gateway is too busy to read this request; try again later"
-                self._refuse(connection, ApiError("overloaded", text), exchange.tenant)
+                self._submit(connection, exchange, _too_busy())
 
     def keep_streams_alive(self, now: float) -> None:
         for client in self._clients.values():
@@ -402,20 +401,19 @@ class Site:
         if len(exchange.body) > INLINE_BYTES:
             self.parse_pool.add(tenant, exchange, work, partial(self._submit, connection, exchange))
         else:
-            self._parse_in_turn(connection, exchange, work)
+            self._parse_in_turn(connection, exchange, work, time.thread_time() + BACKLOG_S)
 
     def _parse_in_turn(
-        self, connection: Connection, exchange: Exchange, work: Callable[[], Arrival]
+        self, connection: Connection, exchange: Exchange, work: Callable[[], Arrival], due_s: float
     ) -> None:
         """The loop runs callbacks in order, and ahead of new requests, so none is overtaken."""
         if exchange not in self._parsing:
             return
         loop, began = asyncio.get_running_loop(), clock.now()
-        is_late = began - self._parsing[exchange][1] > PATIENCE_S
-        if is_late and not self._busy_connections.is_small(exchange.tenant):
-            self._submit(connection, exchange, _full())
+        if time.thread_time() > due_s and not self._busy_connections.is_small(exchange.tenant):
+            self._submit(connection, exchange, _too_busy())
         elif self._spent_s > TURN_S:
-            loop.call_soon(self._parse_in_turn, connection, exchange, work)
+            loop.call_soon(self._parse_in_turn, connection, exchange, work, due_s)
         else:
             if not self._spent_s:
                 loop.call_soon(self._end_turn)
@@ -524,8 +522,8 @@ class Site:
         }
 
 
-def _full() -> ApiError:
-    return ApiError("gateway_full", "this gateway is full; send the request to another")
+def _too_busy() -> ApiError:
+    return ApiError("overloaded", "the gateway is too busy to read this request; try again later")
 
 
 def _send_error(connection: Connection, error: ApiError, headers: bytes = b"") -> None:
