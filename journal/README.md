@@ -122,13 +122,15 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [No event loop waits for anything outside its process](decisions/event-loops.md) | 2027-01-07 | all | Stands |
 | [Streams that outlive their gateway](decisions/resumed-streams.md) | 2027-01-08 | `gateway` | Stands |
 | [The third copy of a stream's tokens is at its client](decisions/a-copy-at-the-client.md) | 2027-01-10 | `gateway` | Stands |
+| [A silent ring's streams are replayed before its lease ends](decisions/early-replay.md) | 2027-01-10 | `gateway` | Stands |
+| [Routing by strain](decisions/routing-by-strain.md) | 2027-01-10 | `gateway` | Stands |
 | [A full gateway refuses at once](decisions/full-gateway.md) | 2027-01-08 | `gateway` | Stands |
 | [The Responses and Messages APIs](decisions/apis-of-agents.md) | 2027-01-08 | `gateway` | Stands |
 | [Several choices are one sequence, merged at the head](decisions/several-choices.md) | 2027-01-08 | `head` | Stands |
 | [A turn tokenizes only what it adds](decisions/long-prompts-at-the-gateway.md) | 2027-01-08 | `gateway` | Stands |
-| [Later turns and slow rings](decisions/later-turns-and-slow-rings.md) | 2027-01-08 | `gateway` | Stands |
+| [Later turns and slow rings](decisions/later-turns-and-slow-rings.md) | 2027-01-08 | `gateway` | Replaced by [routing by strain](decisions/routing-by-strain.md) |
 | [The gateway keeps its own HTTP server](decisions/our-http-server-against-uvicorn.md) | 2027-01-08 | `gateway` | Stands |
-| [Routing among rings that differ](decisions/routing-in-a-real-fleet.md) | 2027-01-08 | `gateway` | In part: the memory of long gaps was taken out |
+| [Routing among rings that differ](decisions/routing-in-a-real-fleet.md) | 2027-01-08 | `gateway` | Replaced by [routing by strain](decisions/routing-by-strain.md) |
 
 ### Usage and monitoring
 
