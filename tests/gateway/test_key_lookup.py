@@ -15,6 +15,7 @@ def test_a_resend_after_a_reload_runs_no_row_on_the_newer_generation(old_is_live
     if old_is_live:
         begun(rig)
     rig.assign(load(1, a=DRAINING), load(2, a=SERVING))
+    rig.report(1, "a", closed=not old_is_live)
     rig.keys_are_free = False
     rig.opens.clear()
     client = rig.ask(key="k")

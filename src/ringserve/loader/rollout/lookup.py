@@ -52,7 +52,7 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
     amends = False
     with suppress(RingserveError):
         amendments.checked(review, operator.Amend(plan, pin), amendments.amended(state, plan))
-        amends = True
+        amends = pin.arithmetic == load.load.pin.arithmetic  # An amendment would keep that.
     undone = undoes(state, load.lineage, plan)
     return operator.Fetched(fetched, tuple(names), joins, stops_all, undone, amends)
 
