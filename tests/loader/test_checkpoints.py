@@ -218,3 +218,13 @@ def test_the_next_load_does_not_wait_for_a_rollback_that_has_ended_unserved():
     waiting = world.begin(op.Wait(begin(world, plan("d", EAST), next=True).generation))
     world.ask(op.Unload(5))
     assert world.answer(waiting) == op.Settled(6)
+
+
+def test_a_load_that_waits_puts_no_stage_on_a_host_that_was_replaced_meanwhile():
+    world = with_a_slow_load()
+    waiting = world.begin(op.Wait(begin(world, plan("c", PAIR), next=True).generation))
+    assert world.ask(op.Replace("h2", "h3")) == op.Done()
+    world["h1"].slow_starts.clear()
+    assert "h2 was replaced" in why(world.answer(waiting))
+    world.run(5)
+    assert serving(world) == {("b", "h1", "h3")} and not world["h2"].running()

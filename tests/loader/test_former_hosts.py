@@ -167,3 +167,13 @@ def test_a_spare_that_0_11_0_added_to_the_plan_in_force_stays_one():
     world["h2"].up = True
     world.run(70)
     assert world.status().rings[0].standby == ("h2",)
+
+
+def test_a_replaced_host_is_no_standby_for_standing_in_elsewhere():
+    world = World("h1 h2 h3 h4")
+    world.load(plan("a", {"east": "h1 h2"}))
+    assert world.ask(op.Replace("h2", "h3")) == op.Done()
+    world.load(replace(plan("z", {"west": "h4"}, "h2"), name="other"), beside=True)
+    lose(world, "h4", 20)
+    assert list(world["h2"].running().values()) == ["z"]
+    assert world.core.state.live[1].rings["east"].ring.standby == ()

@@ -131,6 +131,15 @@ def follow(
     return None
 
 
+def _end_queued_loads(review: Review, host: str) -> None:
+    """A load that waits its turn must not put stages on a host that is being switched off."""
+    for lineage, intent in review.state.intents.items():
+        if intent.queued and any(host in ring.hosts for ring in intent.queued.written.rings):
+            why = f"host {host} was replaced while it waited"
+            review.journal.write(records.LoadStopped(intent.queued.generation, why, failed=True))
+            review.journal.intend(lineage, replace(intent, queued=None))
+
+
 def replace_host(review: Review, request: operator.Replace, begun: bool) -> Done | Progress:
     state = review.state
     old = request.old
@@ -166,6 +175,8 @@ def replace_host(review: Review, request: operator.Replace, begun: bool) -> Done
             begin(review, request, ring, hosts)
         if old in state.given_up:
             dismiss(review, old)
+    if concerned:
+        _end_queued_loads(review, old)
     if not request.wait:
         return Done()
     leaving = (ring for ring in state.rings() if old in ring.all_hosts)

@@ -29,7 +29,6 @@ class Spares:
             wanted = (each for each in state.intent(live).wanted() if each.generation == number)
             for target in (live.target, *wanted):
                 self._written |= {(number, ring.name): ring for ring in _written_rings(target)}
-        # One that has come back may stand in for another in one generation, and not yet in all.
         moved = {*state.given_up, *map(state.replaced.get, state.given_up)}
         self.named = [
             (host, state.live[number], ring)
@@ -62,12 +61,17 @@ class Spares:
         freed = (
             host
             for host, live, other in self.named
-            if host in other.hosts and host not in ring.hosts
+            if host in other.hosts and host not in ring.hosts and self._is_free_for(ring, host)
             if other is written or not set(other.standby).isdisjoint(written.standby)
             if live.generation == ring.id.generation
             or (live.lineage != ring.lineage and self._state.is_wanted(live))
         )
         return tuple(dict.fromkeys((*written.standby, *sorted(freed))))
+
+    def _is_free_for(self, ring: LiveRing, host: str) -> bool:
+        """One that has come back may stand in within one generation of a ring, and not yet all."""
+        namesakes = (each for each in self._state.rings(ring.lineage) if each.name == ring.name)
+        return host in self._state.given_up or any(host in each.hosts for each in namesakes)
 
 
 def _written_rings(target: Target) -> Iterator[Ring]:
