@@ -22,7 +22,7 @@ import sys
 from ringserve.protocol import lease
 lease.LEASE_S = {0}
 from ringserve.cli import main
-from ringserve.loader import retirement
+from ringserve.loader.rollout import retirement
 retirement.WAIT_S, retirement.WAITS = 1, {0} + 2
 sys.exit(main())
 """
