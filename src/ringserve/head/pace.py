@@ -29,6 +29,8 @@ SETTLED_TOKENS = 40
 """The margin grows while more than `BEHIND_SHARE` of the answers of this length are behind."""
 KEPT_FOR_PREFILL = 0.8
 """Of the most room that prefill could have. While no prompt queues, the rest speeds up decode."""
+SITTING_OUT = 1 / 3
+"""While prompts queue, this share of the streams that are ahead may wait to save a microbatch."""
 LONGEST_PERIOD = 5
 """Streams that yield to replays still get a token in so many times their target."""
 WORTH_HOLDING = 1.1
@@ -57,6 +59,8 @@ class Pace:
         """The plain rows that fit beside the present streams."""
         self.transit_s = 0.0
         """How long the next prefill step will take to go round."""
+        self.ahead = 0
+        """How many streams could sit out a period, and still meet their deadlines."""
         self.gap_s = 0.0
         """How long a step of the decode lane has lately taken to go round."""
         self._rows = self._context = self._trip_s = 0.0
@@ -118,6 +122,9 @@ class Pace:
         if has_prefill:
             spare *= (1 - KEPT_FOR_PREFILL) * (aim == USUAL_AIM and share == 1)
         self.microbatches = budget.microbatches(streams, max(own.most + spare, 1e-9), longest_s)
+        fewer, rows = self.microbatches.number - 1, budget.rows_within(longest_s)
+        if aim == PRESSED_AIM and fewer and streams - fewer * rows < SITTING_OUT * self.ahead:
+            self.microbatches = Microbatches(fewer, rows, longest_s)
 
     def next_microbatch_at(self, ready: Iterable[Session]) -> float:
         """When the period lets another microbatch leave. Until then, prefill has the stages."""

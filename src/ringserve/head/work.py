@@ -245,6 +245,7 @@ class Work:
             self.cache.whole_size * BLOCK_ROWS, pace.most_rows_per_s * limits.silence_s
         )
         self.allocator.give_turns(limits, passed_s, served_s)
+        pace.ahead = self.queues.due_after(now + 2 * pace.budget.target_s)
         self._blocked = sum(each.lacks_room for each in self.devices.waiting)
         self._short_s = SHORT_S if self._blocked else self._short_s - passed_s
         self._decode_share = shares.divide(self.devices, pace, now, self.queues.unserved_s)
