@@ -26,9 +26,10 @@ NEXT_SHUT_S = 240.0
 """Opening the door in an overload makes some prompts late, so it is tried rarely."""
 FALLS = {5.0: 0.8, 20.0: 0.9}
 """Demand has fallen if its rate over so many seconds is clearly below this share of too much."""
-SHUT_QUEUE = 0.125
-"""What a new conversation may find behind a shut door, as a share of `first_token_s`.
-A later turn may find all of that time."""
+NEW_QUEUE = 0.125
+LATER_QUEUE = 0.28
+"""What a new conversation and a later turn may find behind a shut door, in times `first_token_s`.
+With a longer queue they would all be late."""
 
 
 @dataclass(slots=True)
@@ -63,7 +64,7 @@ class Door:
     def longest_wait_s(self, limits: Limits, wait_s: float, now: float, *, is_new: bool) -> float:
         """For a prompt that finds a queue of `wait_s`."""
         if self.is_shut:
-            return min(limits.queue_s, limits.first_token_s * (SHUT_QUEUE if is_new else 1))
+            return min(limits.queue_s, limits.first_token_s * (NEW_QUEUE if is_new else LATER_QUEUE))
         burst_s = wait_s if now < self.burst_until else self.burst_s
         return min(limits.queue_s + burst_s, BURST_QUEUES * limits.queue_s)
 
@@ -100,7 +101,8 @@ class Door:
         return bool(wait_s or self.is_shut or now < self.refused_at + CALM_S)
 
     def _watch_demand(self, limits: Limits, wait_s: float, now: float) -> None:
-        demand = {seconds: rate.per_s(now) * seconds for seconds, rate in self.demands.items()}
+        per_s = self.demands[min(FALLS)].per_s(now)
+        demand = {s: max(per_s, rate.per_s(now)) * s for s, rate in self.demands.items()}
         if not self.has_reopened:
             self.excess = {each: max(count, self.excess[each]) for each, count in demand.items()}
         has_fallen = wait_s <= limits.first_token_s and any(
@@ -113,6 +115,5 @@ class Door:
             is_brief = not (has_fallen or is_calm or self.has_reopened)
             self.settled_at = now + (BURST_S if is_brief else limits.queue_s)
             self.opens_at, self.has_reopened = math.inf, not is_calm
-            per_s = self.demands[min(FALLS)].per_s(now)
             self.excess = {seconds: per_s * seconds for seconds in FALLS}
             self.most_sessions, self.refusing_since = 0, now

@@ -40,6 +40,8 @@ class Step:
     lane: Lane
     spans: list[Span]
     is_microbatch: bool = False
+    waited_s: float = 0
+    """For how long a microbatch has waited for the first stage."""
     size: Size = _NOTHING
     largest: Size = _NOTHING
     """Of the steps that were in its lane when it left. It goes no faster than that."""
@@ -82,6 +84,7 @@ class Epoch:
         self.flights: dict[Lane, deque[Flight]] = {lane: deque() for lane in Lane}
         self._steps: dict[Lane, deque[Step]] = {lane: deque() for lane in Lane}
         self.microbatches = self._scored_steps = 0
+        self.microbatch_back_at = -math.inf
         self._prefill = _NOTHING
         self.moved = False
         """A batch has left or returned since the head last looked."""
@@ -197,9 +200,10 @@ class Epoch:
         if step := flight.ends:
             # Trips among replays say nothing about later ones.
             if step.is_microbatch and self.microbatches == self.decode_steps:
-                pace.time_microbatch(step.largest, trip_s)
+                pace.time_microbatch(step.largest, step.waited_s + trip_s)
             elif step.expected_s:
                 pace.time_prefill(step.expected_s, trip_s)
+            self.microbatch_back_at = now if step.is_microbatch else self.microbatch_back_at
             self._scored_steps += step.size.scored > 0
             self._count(self._steps[lane].popleft(), -1)
         return flight

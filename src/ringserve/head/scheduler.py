@@ -80,7 +80,9 @@ class Scheduler:
         most = max(rows, pace.budget.rows_within(max(pace.aim_s, pace.microbatches.period_s)))
         spans = work.batcher.take_decodes(math.ceil(min(TAPER * rows, most)))
         pace.microbatch_left([session for session, _, _ in spans], now)
-        return Step(Lane.DECODE, spans, is_microbatch=True)
+        waited_s = max(0, now - max(epoch.microbatch_back_at, due_at))
+        is_usual = waited_s < pace.budget.decode.spacing_s(most)  # It is not one more than before.
+        return Step(Lane.DECODE, spans, is_microbatch=True, waited_s=waited_s * is_usual)
 
     def _leading_step(self, epoch: Epoch, now: float) -> Step | None:
         waiting, costs = self._devices.waiting, epoch.work.pace.budget.costs
