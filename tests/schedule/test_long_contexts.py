@@ -35,7 +35,7 @@ def test_a_long_prompt_neither_breaks_other_streams_gaps_nor_makes_a_stage_look_
     for _ in range(56):
         ring.run(0.5)
         costs = [each.of(Size(PROBE_ROWS)) for each in ring.pace.budget.costs.stages]
-        assert costs == pytest.approx([0.008 + PROBE_ROWS * 40e-6] * 12, rel=0.15)
+        assert costs == pytest.approx([0.008 + PROBE_ROWS * 40e-6] * 12, rel=0.05)
     assert long.good
     assert all(request.good and request.longest_gap < 0.45 for request in chat)
 

@@ -254,7 +254,7 @@ def test_a_prompt_that_has_started_goes_on_while_streams_fill_every_round():
     replay = ring.ask(1000, 10, generated=5)
     ring.run(65)
     assert replay.first - replay.arrived < 5
-    assert all(min(r.first, r.refused) - r.arrived < 50 for r in requests + long_ones)
+    assert all(min(r.first, r.refused) - r.arrived < 20 for r in requests + long_ones)
     assert long.count == 10
 
 

@@ -67,11 +67,13 @@ class Admission:
         door.asked(now, work.devices.waiting.replays)
         is_new = not (request.later_turn or session.resumed)
         margin_s = limits.first_token_s * (SHED_MARGIN if door.is_shut and is_new else MARGIN)
-        if not self._is_on_time(session, limits, now + margin_s):
+        is_late = not self._is_on_time(session, limits, now + margin_s)
+        # Behind a shut door, a prompt gets in only if the queue is so short that it has a chance.
+        if is_late and (session.resumed or not door.is_shut):
             session.priority, session.deadline = Priority.LATE, session.late_deadline(limits, 0)
         if session.resumed:
             return None
-        wait_s = self._wait_s(session, limits, now)
+        wait_s = self._wait_s(session, limits, now, is_late=is_late)
         queued_s = wait_s if tenant.name in work.devices.waiting.queues else 0
         longest_s = door.longest_wait_s(work.pace.budget.limits, queued_s, now, is_new=is_new)
         if wait_s <= longest_s and self._has_room(session, limits, longest_s):
@@ -93,7 +95,8 @@ class Admission:
         rows = queue.rows - queue.late_rows + own
         row_s = self._seconds_for(new.tenant, rows, pace.prefill_rows_per_s) / max(rows, 1)
         row_s /= 1 - queue.late_share
-        starts_at = now + pace.transit_s + (rows - own - sum(map(waiting.rows_for, last))) * row_s
+        transit_s = shares.transit_s(self._work.devices, new.tenant, pace)
+        starts_at = now + transit_s + (rows - own - sum(map(waiting.rows_for, last))) * row_s
 
         def fits(more: float, due: float) -> bool:
             done_at = own_done_at = starts_at + more * row_s
@@ -108,7 +111,7 @@ class Admission:
         short_due = new.deadline + new.request.waited_s - _length_s(new, limits)
         return not new.tenant.is_slowed and fits(own, new.deadline) and fits(0, short_due)
 
-    def _wait_s(self, new: Session, limits: Limits, now: float) -> float:
+    def _wait_s(self, new: Session, limits: Limits, now: float, *, is_late: bool) -> float:
         """How long a new prompt would wait to start, unless it is on time."""
         work, tenant = self._work, new.tenant
         queue = work.devices.waiting.queues.get(tenant.name)
@@ -118,14 +121,18 @@ class Admission:
                 return limits.silence_s
         is_strict = limits.queue_s < limits.first_token_s
         # That a group's first session is on time says nothing of the others.
-        if new.priority is Priority.PROMPT and new.seats == 1 and not is_strict:
-            return tenant.stuck_s
+        if not (is_late or is_strict or new.seats > 1):
+            return self._stuck_s(tenant)
         if queue:
-            return max(tenant.stuck_s, self._queue_s(tenant, queue))
+            return max(self._stuck_s(tenant), self._queue_s(tenant, queue))
         # It has the next turn, but so may thousands of other tenants.
         has_rivals = len(work.devices.waiting.queues) > FEW_RIVALS
         rows = min(new.unsent_rows, MAX_BATCH_ROWS)
         return has_rivals * self._seconds_for(tenant, rows, work.pace.prefill_rows_per_s)
+
+    def _stuck_s(self, tenant: Tenant) -> float:
+        """Replays will end, so nobody is refused for being stuck behind them."""
+        return 0 if self._work.devices.waiting.replays else tenant.stuck_s
 
     def _queue_s(self, tenant: Tenant, queue: TenantQueue) -> float:
         """A long prompt that is under way but late lets the others pass."""
@@ -188,13 +195,12 @@ class Admission:
     def _time_stuck(self, passed_s: float, now: float) -> None:
         """New prompts are stuck if their tenant is slowed, or none of the rows ahead can leave."""
         waiting, since = self._work.devices.waiting, now - passed_s
-        stuck = {
-            tenant
-            for each in (() if waiting.replays else self._work.queues.waiting)
-            for tenant in [each.tenant]
-            if (tenant.is_slowed and each.refusable)
-            or (tenant if each.lacks_room else waiting.queues[tenant.name]).served_at < since
-        }
+        stuck = set()
+        for each in self._work.queues.waiting:
+            line = each.tenant if each.lacks_room else waiting.queues[each.tenant.name]
+            stands_still = line.served_at < since and not waiting.replays
+            if stands_still or (each.tenant.is_slowed and each.refusable):
+                stuck.add(each.tenant)
         for tenant in self._work.tenants:
             tenant.stuck_s = tenant.stuck_s + passed_s if tenant in stuck else 0
 
@@ -206,7 +212,7 @@ class Admission:
             if each.has_begun or each.request.purpose == "trial":
                 continue
             open_s, waited_s = served_s - each.opened_at, served_s - each.silent_since
-            is_stuck = min(each.tenant.stuck_s, open_s) > max(
+            is_stuck = min(self._stuck_s(each.tenant), open_s) > max(
                 limits.queue_s, _length_s(each, limits)
             )
             # Whatever the excuse, a client that has had nothing gets its answer in a stated time.

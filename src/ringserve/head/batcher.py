@@ -114,11 +114,11 @@ class Batcher:
         rows = pace.rows_for(session)
         if session.started and rows < pace.full_step_rows:
             return False
-        ends_at = now + pace.transit_s - DOUBT * pace.budget.limits.first_token_s
-        if ends_at + rows / pace.prefill_rows_per_s <= session.token_due:
+        left_s = session.token_due + DOUBT * pace.budget.limits.first_token_s - now
+        if pace.transit_s + rows / pace.prefill_rows_per_s <= left_s:
             return False
-        owed = shares.owed_rows_per_s(self._queues.devices, session.tenant, pace)
-        return not owed or ends_at + rows / owed > session.token_due
+        where = self._queues.devices, session.tenant, pace
+        return rows > shares.owed_rows_per_s(*where) * (left_s - shares.transit_s(*where))
 
     def _make_late(self, session: Session) -> None:
         pace = self._pace

@@ -19,6 +19,8 @@ BURST_S = 2.0
 """What joins a queue within this time of its first late prompt, or of a replay, is a burst."""
 BURST_QUEUES = 3.2
 """The longest queue that a burst may leave, in times `queue_s`. 800 clients can start together."""
+FULL = 0.7
+"""Of `queue_s`."""
 CALM_S = 5.0
 """An overload is over after so long with no refusal."""
 FIRST_SHUT_S = 30.0
@@ -47,6 +49,8 @@ class Door:
     opens_at: float = math.inf
     """It is finite while the door is shut."""
     has_reopened: bool = False
+    clears: bool = False
+    """It is shut on a queue so long that no lull would read it, so late prompts go first."""
     demands: dict[float, Rate] = field(default_factory=lambda: {s: Rate(s) for s in FALLS})
     excess: dict[float, float] = field(default_factory=lambda: dict.fromkeys(FALLS, 0))
     """The requests in each of those times that are known to be too many."""
@@ -64,7 +68,9 @@ class Door:
     def longest_wait_s(self, limits: Limits, wait_s: float, now: float, *, is_new: bool) -> float:
         """For a prompt that finds a queue of `wait_s`."""
         if self.is_shut:
-            return min(limits.queue_s, limits.first_token_s * (NEW_QUEUE if is_new else LATER_QUEUE))
+            return min(
+                limits.queue_s, limits.first_token_s * (NEW_QUEUE if is_new else LATER_QUEUE)
+            )
         burst_s = wait_s if now < self.burst_until else self.burst_s
         return min(limits.queue_s + burst_s, BURST_QUEUES * limits.queue_s)
 
@@ -87,6 +93,7 @@ class Door:
         if replays:
             self.burst_until, self.settled_at = now + BURST_S, math.inf
         self.burst_s = wait_s if now < self.burst_until else min(self.burst_s, wait_s)
+        self.clears = self.is_shut and (self.clears or wait_s > FULL * limits.queue_s)
         if self.is_shut:
             self._watch_demand(limits, wait_s, now)
         elif wait_s <= limits.first_token_s and not self.has_reopened:
@@ -102,12 +109,12 @@ class Door:
 
     def _watch_demand(self, limits: Limits, wait_s: float, now: float) -> None:
         per_s = self.demands[min(FALLS)].per_s(now)
-        demand = {s: max(per_s, rate.per_s(now)) * s for s, rate in self.demands.items()}
+        demand = {seconds: rate.per_s(now) for seconds, rate in self.demands.items()}
         if not self.has_reopened:
-            self.excess = {each: max(count, self.excess[each]) for each, count in demand.items()}
+            self.excess = {s: max(demand[s] * s, count) for s, count in self.excess.items()}
         has_fallen = wait_s <= limits.first_token_s and any(
-            demand[each] < FALLS[each] * count - 1.5 * math.sqrt(count)
-            for each, count in self.excess.items()
+            max(per_s, demand[s]) * s < FALLS[s] * count - 1.5 * math.sqrt(count)
+            for s, count in self.excess.items()
         )
         is_calm = now > self.refused_at + CALM_S
         if has_fallen or is_calm or now > self.opens_at:

@@ -27,8 +27,8 @@ BEHIND_SHARE = 0.01
 MARGIN_GAIN = 1.5e-4
 SETTLED_TOKENS = 40
 """The margin grows while more than `BEHIND_SHARE` of the answers of this length are behind."""
-KEPT_FOR_PREFILL = 0.8
-"""Of the most room that prefill could have. While no prompt queues, the rest speeds up decode."""
+EASY_DECODE = 0.25
+"""Beside prefill, decode takes more of the ring than this only to meet its target."""
 SITTING_OUT = 1 / 3
 """While prompts queue, this share of the streams that are ahead may wait to save a microbatch."""
 LONGEST_PERIOD = 5
@@ -118,9 +118,8 @@ class Pace:
             longest_s = max(longest_s, yielding_s, budget.shortest_period_s(streams, MOST_DECODE))
         own = self.own_load = budget.load(streams, longest_s)
         self.load = Load(own.stage + others.stage, own.link + others.link)
-        spare = max(0, 1 - self.load.most)
-        if has_prefill:
-            spare *= (1 - KEPT_FOR_PREFILL) * (aim == USUAL_AIM and share == 1)
+        easy = EASY_DECODE * (aim == USUAL_AIM and share == 1) if has_prefill else 1
+        spare = max(0, easy - self.load.most)
         self.microbatches = budget.microbatches(streams, max(own.most + spare, 1e-9), longest_s)
         fewer, rows = self.microbatches.number - 1, budget.rows_within(longest_s)
         if aim == PRESSED_AIM and fewer and streams - fewer * rows < SITTING_OUT * self.ahead:

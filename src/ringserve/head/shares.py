@@ -29,8 +29,6 @@ MOST_BOOST = 7 / 8
 """The share of prefill that answers may take, at any weight, if they would be silent too long."""
 LATE_SHARES = 0.5, 0.9
 """Late prompts get a part of their tenant's prefill once they need the first, up to the second."""
-SHUT_LATE_SHARE = 0.9
-"""An overload has no lull to wait for, so behind a shut door the late prompts are read first."""
 
 
 @dataclass(slots=True)
@@ -122,8 +120,8 @@ def _press(
         if late := queue.sessions[queue.index(Priority.LATE) :]:
             own_rate = pace.prefill_rows_per_s * min(1, want.weight / queued)
             need = rate_for(late, [each.deadline for each in late]) / own_rate
-            if name in devices.doors and devices.doors[name].is_shut:
-                need = max(need, SHUT_LATE_SHARE)
+            if name in devices.doors and devices.doors[name].clears:
+                need = 1
             is_waiting = not all(each.has_begun for each in late)
             queue.late_share = min(need, LATE_SHARES[is_waiting]) * (need >= LATE_SHARES[0])
             begun = [each for each in late if each.has_begun]
@@ -161,3 +159,10 @@ def owed_rows_per_s(devices: Devices, tenant: Tenant, pace: Pace) -> float:
     taken = pace.load.most * own / max(1, sum(count for _, count in rows))
     share = tenant.share.weight / sum(weights.values()) - taken
     return SURE_SPEED * pace.most_rows_per_s * max(0, share) * (len(weights) > 1)
+
+
+def transit_s(devices: Devices, tenant: Tenant, pace: Pace) -> float:
+    """How long a tenant's prefill will take to go round, once they have made that room."""
+    aim_s = TRANSIT_SHARE * pace.budget.limits.first_token_s
+    is_quicker = pace.transit_s > aim_s and owed_rows_per_s(devices, tenant, pace)
+    return aim_s if is_quicker else pace.transit_s
