@@ -82,7 +82,7 @@ class Scheduler:
         pace.microbatch_left([session for session, _, _ in spans], now)
         waited_s = max(0, now - max(epoch.microbatch_back_at, due_at))
         is_usual = waited_s < pace.budget.decode.spacing_s(most)  # It is not one more than before.
-        return Step(Lane.DECODE, spans, is_microbatch=True, waited_s=waited_s * is_usual)
+        return Step(Lane.DECODE, spans, is_microbatch=True, waited_s=waited_s if is_usual else 0)
 
     def _leading_step(self, epoch: Epoch, now: float) -> Step | None:
         waiting, costs = self._devices.waiting, epoch.work.pace.budget.costs
