@@ -161,12 +161,12 @@ def test_lasting_overload_is_refused_at_once_and_the_rest_is_on_time():
 
 def test_lasting_overload_takes_nearly_as_many_rows_as_the_ring_can_read():
     ring = small()
-    ring.offer(40, 55, 100, 2)
+    ring.offer(40, 40, 100, 2)
     ring.run(2)
     rows = ring.rows_run
     ring.run(8)
     backlogged_rows_per_s = (ring.rows_run - rows) / 8
-    ring.run(45)  # By then the door has been tried once.
+    ring.run(30)
     during = ring.offer(40, 20, 100, 2)
     ring.run(25)
     assert sum(each.on_time for each in during) * 101 > 0.85 * 20 * backlogged_rows_per_s

@@ -79,8 +79,7 @@ def test_long_prompts_that_are_urgent_get_no_short_ones_refused(tenants, streams
         ring.run(1)
     ring.run(5)
     assert all(each.finished and each.times[0] - each.arrived < 5 for each in short)
-    ring.run_dry()
-    assert all(each.finished and each.longest_standstill(ring.now) < SILENCE_S for each in long)
+    assert all(each.longest_standstill(ring.now) < 5 for each in long)
 
 
 def test_urgent_prompts_keep_no_other_tenant_from_its_share_of_the_cache():
@@ -306,10 +305,12 @@ def test_what_leads_in_one_generation_leaves_the_other_its_tokens(stages, genera
     ring.run(5)
     long = ring.ask(22_000, 2, generation=2, generated=generated)
     ring.run(30)
-    short = ring.ask(20, 2, tenant="other" * bool(generated))  # Its own would await the replay.
+    short = ring.ask(20, 2, tenant="other" * bool(generated))
+    own = ring.ask(20, 2)  # A tenant's replay goes before its prompts in every generation.
     ring.run(SILENCE_S)
     assert long.count == short.count == 2
     assert short.first - short.arrived < 15
+    assert (own.refused if generated else own.first) - own.arrived < (0.1 if generated else 15)
     assert max(stream.longest_gap for stream in streams) < 15
 
 

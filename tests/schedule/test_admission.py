@@ -46,7 +46,7 @@ def test_a_whole_cache_is_replayed_at_full_speed_and_no_prompt_is_refused_for_it
     new = offer(ring, 19, 40, 350, 60)
     ring.run(65)
     waits = [replay.first - replay.arrived for replay in replays]
-    assert max(waits) < sum(lengths) / (0.8 * 25_000)
+    assert max(waits) < sum(lengths) / (0.85 * 25_000)
     # The first few leave before the others have come.
     by_length = [wait for _, wait in sorted(zip(lengths[5:], waits[5:], strict=True))]
     assert by_length == sorted(by_length)

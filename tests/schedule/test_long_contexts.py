@@ -24,7 +24,7 @@ def test_a_cold_prompt_of_128_000_tokens_takes_little_more_than_its_roofline():
     request = ring.ask(128_000, 2)
     ring.run(12)
     assert request.first - request.arrived < 1.1 * (7.74 + 1.75)
-    assert ring.pace.recompute_s(0, 128_000) == pytest.approx(7.74, rel=0.04)
+    assert ring.pace.recompute_s(0, 128_000) == pytest.approx(7.74, rel=0.03)
 
 
 def test_a_long_prompt_neither_breaks_other_streams_gaps_nor_makes_a_stage_look_slow():

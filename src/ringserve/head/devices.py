@@ -42,6 +42,11 @@ class Devices:
         """A tenant comes once for each head that has sessions of it."""
         return (tenant for tenants in self.heads for tenant in tenants)
 
+    @property
+    def all_replay(self) -> bool:
+        queues = self.waiting.queues
+        return all(t.name in queues and queues[t.name].has_replays for t in self.tenants)
+
     def load_beside(self, pace: Pace) -> Load:
         """What the other heads' streams take."""
         loads = [each.own_load for each in self.heads.values() if each is not pace]

@@ -138,6 +138,9 @@ class Epoch:
         if step.lane is Lane.PREFILL:
             rows = pace.cost.plain_rows(step.largest)
             step.expected_s = pace.budget.transit_s(rows, pace.load) / pace.budget.slowness
+        elif not step.is_microbatch:  # Prefill that replays hold up says nothing about the next.
+            for each in (each for epoch in epochs for each in epoch._steps[Lane.PREFILL]):
+                each.expected_s = 0
         if not step.is_microbatch:
             self._tell_of_prompts(step.spans)
         return batches

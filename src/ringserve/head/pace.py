@@ -8,7 +8,7 @@ import math
 from collections import deque
 from collections.abc import Iterable, Sequence
 
-from ringserve.head.schedule.budget import MAX_STEP_ROWS, MOST_DECODE, Budget, Load, Microbatches
+from ringserve.head.schedule.budget import MOST_DECODE, Budget, Load, Microbatches
 from ringserve.head.schedule.costs import Cost, RingCosts, Size, size_between
 from ringserve.head.session import Session
 from ringserve.head.tables import Span, size_of
@@ -31,7 +31,7 @@ EASY_DECODE = 0.25
 """Beside prefill, decode takes more of the ring than this only to meet its target."""
 SITTING_OUT = 1 / 3
 """While prompts queue, this share of the streams that are ahead may wait to save a microbatch."""
-LONGEST_PERIOD = 5
+LONGEST_PERIOD = 6
 """Streams that yield to replays still get a token in so many times their target."""
 WORTH_HOLDING = 1.1
 """A microbatch waits for its period only if that is so many times its trip."""
@@ -158,17 +158,14 @@ class Pace:
 
     # Prefill
 
-    def size_prefill(self, waiting_rows: float, flying_rows: float, replay_rows: float) -> None:
+    def size_prefill(self, waiting_rows: float, flying_rows: float) -> None:
         """Steps are no larger than they need be, since a small one goes round sooner."""
         budget, load = self.budget, self.load
         rows = self.full_step_rows = budget.step_rows(load)
         self.prefill_rows_per_s = budget.prefill_rows_per_s(rows, load)
-        quickest = budget.costs.quickest_step_rows(replay_rows or waiting_rows + flying_rows)
+        quickest = budget.costs.quickest_step_rows(waiting_rows + flying_rows)
         asked_per_s = (waiting_rows + flying_rows) / budget.limits.first_token_s
         needed = budget.step_rows_for(STEP_ROOM * asked_per_s, load) if load.stage else 0
-        if replay_rows:
-            rows = self.full_step_rows = min(max(quickest, rows), MAX_STEP_ROWS)
-            needed = 0
         self.step_rows = min(rows, max(quickest, needed, budget.least_step_rows / 4, 1))
         self.transit_s = budget.transit_s(self.step_rows, load)
 

@@ -6,7 +6,8 @@ between. Every stage pauses prefill for decode, so none needs a forecast. The or
 1. Probes, since a ring that waits for one can do nothing else.
 2. Streams that lack only a few rows after a loss.
 3. Microbatches, as many as `pace` allows.
-4. Replays while they are few. They go in the decode lane, and so pass the prefill in the ring.
+4. Replays, while they are few or every tenant has some. They go in the decode lane, and so pass
+   the prefill in the ring. Many replays carry their generation's streams, in place of microbatches.
 5. The front of the queue, while the ring holds no more prefill than keeps it busy.
 """
 
@@ -18,6 +19,7 @@ from ringserve.head.devices import Devices
 from ringserve.head.epoch import Epoch, NewBatch, Step
 from ringserve.head.schedule.budget import MAX_STEP_ROWS
 from ringserve.head.session import Priority
+from ringserve.head.tables import rows_of
 from ringserve.head.work import CATCH_UP_ROWS
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Lane
 from ringserve.rows import MAX_BATCH_ROWS
@@ -33,6 +35,8 @@ ABSENT_S = 1.0
 MOST_BATCHES = MAX_BATCHES_IN_FLIGHT - MAX_STEP_ROWS // MAX_BATCH_ROWS
 MOST_PREFILL_BATCHES = MAX_BATCHES_IN_FLIGHT * 3 // 4
 """The rest of the ring's buffers are kept for decode."""
+MOST_REPLAYED = MAX_STEP_ROWS * 7 // 8
+"""The rest of a step is for streams."""
 OWN_WINDOW = 0.25
 """A generation is sure of this share of the ring's prefill, even if another's stage hangs."""
 
@@ -59,7 +63,11 @@ class Scheduler:
         epochs = [epoch for epoch in epochs if epoch.in_flight <= MOST_BATCHES]
         flying_rows = sum(epoch.prefill_rows for epoch in epochs)
         for epoch in epochs:
-            if step := _catch_up_step(epoch) or self._microbatch(epoch, flying_rows, now):
+            step = _catch_up_step(epoch)
+            if not step and epoch.work.queues.ready:
+                step = self._leading_step(epoch, now) if self._are_many(epoch) else None
+                step = step or self._microbatch(epoch, flying_rows, now)
+            if step:
                 return epoch.send(step, epochs, now)
         for epoch in epochs:
             if step := self._leading_step(epoch, now):
@@ -68,8 +76,6 @@ class Scheduler:
 
     def _microbatch(self, epoch: Epoch, flying_rows: float, now: float) -> Step | None:
         work, pace = epoch.work, epoch.work.pace
-        if not work.queues.ready:
-            return None
         work.size_microbatches(is_reading=flying_rows > 0)
         if epoch.microbatches >= pace.microbatches.number:
             return None
@@ -84,15 +90,20 @@ class Scheduler:
         is_usual = waited_s < pace.budget.decode.spacing_s(most)  # It is not one more than before.
         return Step(Lane.DECODE, spans, is_microbatch=True, waited_s=waited_s if is_usual else 0)
 
+    def _are_many(self, epoch: Epoch) -> bool:
+        return self._devices.waiting.replay_rows > LEADING_S * epoch.work.pace.most_rows_per_s
+
     def _leading_step(self, epoch: Epoch, now: float) -> Step | None:
         waiting, costs = self._devices.waiting, epoch.work.pace.budget.costs
-        if not (waiting.replays and waiting.replay_rows <= LEADING_S * costs.most_rows_per_s):
+        if not waiting.replays or (self._are_many(epoch) and not self._devices.all_replay):
             return None
         # A step at each stage and one on each link keep the ring busy. More would only queue.
         if epoch.decode_steps - epoch.microbatches >= 2 * len(costs.stages):
             return None
-        rows = min(max(costs.quickest_step_rows(waiting.replay_rows), CATCH_UP_ROWS), MAX_STEP_ROWS)
+        rows = min(max(costs.quickest_step_rows(waiting.replay_rows), CATCH_UP_ROWS), MOST_REPLAYED)
         spans = epoch.work.batcher.take_prefill(waiting, rows, Lane.DECODE, now, Priority.REPLAY)
+        if spans and self._are_many(epoch):
+            spans += epoch.work.batcher.take_decodes(min(int(rows), MAX_STEP_ROWS - rows_of(spans)))
         return Step(Lane.DECODE, spans) if spans else None
 
     def _prefill(self, epochs: list[Epoch], flying_rows: float, now: float) -> list[NewBatch]:
@@ -102,7 +113,7 @@ class Scheduler:
             return []
         for epoch, last in self._in_turn(epochs):
             pace = epoch.work.pace
-            pace.size_prefill(waiting.rows, flying_rows, waiting.replay_rows)
+            pace.size_prefill(waiting.rows, flying_rows)
             window = pace.budget.window_rows(pace.full_step_rows)
             room = max(window - flying_rows, OWN_WINDOW * window - epoch.prefill_rows)
             has_buffers = len(epoch.flights[Lane.PREFILL]) <= MOST_PREFILL_BATCHES

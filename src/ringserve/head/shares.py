@@ -27,6 +27,7 @@ REPLAY_SHARE = 0.99
 """Of a tenant's time: what its replays take before its streams."""
 MOST_BOOST = 7 / 8
 """The share of prefill that answers may take, at any weight, if they would be silent too long."""
+NEGLECTED_S = 2.0
 LATE_SHARES = 0.5, 0.9
 """Late prompts get a part of their tenant's prefill once they need the first, up to the second."""
 
@@ -126,6 +127,8 @@ def _press(
             queue.late_share = min(need, LATE_SHARES[is_waiting]) * (need >= LATE_SHARES[0])
             begun = [each for each in late if each.has_begun]
             need = rate_for(begun, [each.deadline for each in begun]) / top_speed
+            still = (each for each in begun if each.read_at + unserved_s < now - NEGLECTED_S)
+            queue.neglected = min(still, key=lambda each: each.read_at, default=None)
             want.urgent = max(want.urgent, min(need, LATE_SHARES[0]))
 
 

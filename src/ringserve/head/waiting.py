@@ -41,6 +41,8 @@ class TenantQueue:
     owed_rows: float = 0
     """What prompts on time get before a late one has its next turn."""
     served_at: float = -math.inf
+    neglected: Session | None = None
+    """A late prompt that has begun and stood still. It is the next of the late ones."""
 
     def index(self, priority: Priority) -> int:
         return bisect.bisect_left(self.sessions, (priority, -math.inf), key=ORDER)
@@ -52,10 +54,12 @@ class TenantQueue:
     def front(self) -> Iterator[Session]:
         """The first few of each priority, in the order in which they should run."""
         prompts, late = self.index(Priority.PROMPT), self.index(Priority.LATE)
-        parts = [range(prompts), range(prompts, late), range(late, len(self.sessions))]
+        parts = [range(prompts), range(prompts, late), late_part := range(late, len(self.sessions))]
         if self.late_share and self.owed_rows <= 0:
             parts[1], parts[2] = parts[2], parts[1]
         for part in parts:
+            if part is late_part and self.neglected:
+                yield self.neglected
             # Prompts that await a lender are passed over, or one list would hide all behind it.
             seen = map(self.sessions.__getitem__, part[:MOST_LOOKS])
             yield from islice((s for s in seen if not (s.lender and s.awaits_lender)), LOOK_AHEAD)
@@ -126,6 +130,7 @@ class Waiting:
         self.replay_rows *= bool(self.replays)
         queue = self.queues[session.tenant.name]
         queue.sessions.remove(session)
+        queue.neglected = None
         if not queue.sessions:
             del self.queues[session.tenant.name]
             self._turns.remove(queue)
@@ -161,6 +166,8 @@ class Waiting:
             queue.owed_rows = min(queue.owed_rows, 0) + rows * (1 / queue.late_share - 1)
         elif session.priority is Priority.PROMPT:
             queue.owed_rows = max(queue.owed_rows - rows, -rows)
+        if session is queue.neglected:
+            queue.neglected = None
         queue.served_at = session.tenant.served_at = now
 
     def _skip_to(self, served: TenantQueue) -> None:

@@ -217,7 +217,7 @@ class Work:
         flying_rows = sum(each.flying_rows for each in self.devices.tenants)
         self._sized_for = None
         self.size_microbatches(is_reading=flying_rows > 0)
-        self.pace.size_prefill(waiting.rows, flying_rows, waiting.replay_rows)
+        self.pace.size_prefill(waiting.rows, flying_rows)
 
     def size_microbatches(self, *, is_reading: bool) -> None:
         devices, pace, streams = self.devices, self.pace, self.queues.streams
