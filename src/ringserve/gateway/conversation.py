@@ -51,6 +51,8 @@ def recognise(tenant: str, ask: Ask) -> Conversation:
     # A greeting by the assistant may precede the user's first message, and ends no opening.
     asked = roles.index("user") if "user" in roles else len(roles)
     answers = [at for at in said if at > asked]
+    # A client whose turn was refused may send an empty message in the answer's place.
+    given = [at for at in answers if ask.messages[at][1] or _call_id(ask, at)]
     starts = [0, *accumulate(len(content) for _, content in ask.messages)]
     telling = next((at for at in answers if starts[at + 1] - starts[asked] > GREETING_SIZE), None)
 
@@ -62,7 +64,7 @@ def recognise(tenant: str, ask: Ask) -> Conversation:
     return Conversation(
         xxh3_64_intdigest(opening := text_before(telling)),
         xxh3_64_intdigest((text_before(answers[0]) if answers else opening)[:PREFIX_BYTES]),
-        starts[answers[-1] + 1] // CHARACTERS_A_TOKEN if answers else 0,
+        starts[given[-1] + 1] // CHARACTERS_A_TOKEN if given else 0,
         _key_of_message(tenant, ask, said[-1]) if said else 0,
         _hash(tenant, ask.session.hex()) if ask.session else None,
         xxh3_64_intdigest(text_before(answers[-1])) if answers and not telling else 0,
@@ -84,9 +86,12 @@ def answer_key(tenant: str, before: Sequence[tuple[str, str]], content: str, cal
 
 
 def _key_of_message(tenant: str, ask: Ask, at: int) -> int:
+    return answer_key(tenant, ask.messages[:at], ask.messages[at][1], _call_id(ask, at))
+
+
+def _call_id(ask: Ask, at: int) -> str:
     calls = ask.extras.chat.messages[at].get("tool_calls") if ask.extras.chat else None
-    call_id = calls[0]["id"] if calls else ""
-    return answer_key(tenant, ask.messages[:at], ask.messages[at][1], call_id)
+    return str(calls[0]["id"]) if calls else ""
 
 
 def _hash(*texts: str) -> int:

@@ -14,6 +14,7 @@ from ringserve.head.session import Session
 from ringserve.head.tables import Span, size_of
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, StageCost
+from ringserve.rows import MAX_BATCH_ROWS
 
 PRESSED_AIM = 0.985
 USUAL_AIM = 0.95
@@ -40,6 +41,8 @@ TRIP_MEMORY = 5
 TRANSIT_GAIN = 0.1
 OUTLIER = 1.25
 """A trip counts as at most so many times the usual one, since a pause says little of the next."""
+COST_HEARTBEATS = 7
+"""Costs are the median of so many heartbeats', since a few stalls make a stage look slow."""
 STEP_ROOM = 2.0
 """Prefill steps are large enough for so many times the rows that are asked for."""
 _UNTIMED = RingCosts([StageCost(0, 1e-3, 1e-3, 0)], [1])
@@ -65,6 +68,7 @@ class Pace:
         """How long a step of the decode lane has lately taken to go round."""
         self._rows = self._context = self._trip_s = 0.0
         """Of the recent microbatches."""
+        self._costs: deque[RingCosts] = deque(maxlen=COST_HEARTBEATS)
         self._slowness = 1.0
         self._margin = 0.0
         self._left_at = deque([-math.inf], MAX_BATCHES_IN_FLIGHT)
@@ -100,6 +104,9 @@ class Pace:
 
     def follow(self, costs: RingCosts, limits: Limits, context: float, weight: float) -> None:
         """Take the stages' newest costs, and the traffic's. See `Budget`."""
+        self._costs.append(costs)
+        by_speed = sorted(self._costs, key=lambda each: each.spacing_s(MAX_BATCH_ROWS))
+        costs = by_speed[(len(by_speed) - 1) // 2]
         self.budget = Budget(costs, limits)
         self.gap_s = self.gap_s or costs.trip.step(1)
         overhead_s = self._trip_s and max(0, self._trip_s - self._known_s())
@@ -135,6 +142,8 @@ class Pace:
         most_s = LONGEST_PERIOD * max(self.budget.limits.token_gap_s, self.gap_s)
         lead_s = trip_s + (1 - CONTESTED_AIM) * self.budget.target_s
         new = (s.token_due - lead_s for s in ready if s.made == 1 and not s.tenant.is_slowed)
+        if period_s <= self.aim_s:  # A held microbatch's trips vary, so it needs more margin.
+            period_s = min(period_s, USUAL_AIM * self.budget.target_s)
         return min([self._left_at[-count] + min(period_s, most_s), *new])
 
     @property
@@ -142,8 +151,8 @@ class Pace:
         """The recent inter-token latency."""
         return max(self.gap_s, self.microbatches.period_s * bool(self.microbatches.number))
 
-    def microbatch_left(self, streams: Sequence[Session], now: float) -> None:
-        self._left_at.append(now)
+    def microbatch_left(self, streams: Sequence[Session], waited_s: float, now: float) -> None:
+        self._left_at.append(now - waited_s)
         back_at = now + USUAL_AIM * self.budget.target_s
         behind = sum(s.token_due < back_at and s.ending.count > SETTLED_TOKENS for s in streams)
         margin = self._margin + MARGIN_GAIN * (behind - BEHIND_SHARE * len(streams))

@@ -85,10 +85,11 @@ class Scheduler:
         rows = pace.microbatches.rows
         most = max(rows, pace.budget.rows_within(max(pace.aim_s, pace.microbatches.period_s)))
         spans = work.batcher.take_decodes(math.ceil(min(TAPER * rows, most)))
-        pace.microbatch_left([session for session, _, _ in spans], now)
         waited_s = max(0, now - max(epoch.microbatch_back_at, due_at))
-        is_usual = waited_s < pace.budget.decode.spacing_s(most)  # It is not one more than before.
-        return Step(Lane.DECODE, spans, is_microbatch=True, waited_s=waited_s if is_usual else 0)
+        if waited_s > pace.budget.decode.spacing_s(most):  # It is one more than before.
+            waited_s = 0
+        pace.microbatch_left([session for session, _, _ in spans], waited_s, now)
+        return Step(Lane.DECODE, spans, is_microbatch=True, waited_s=waited_s)
 
     def _are_many(self, epoch: Epoch) -> bool:
         return self._devices.waiting.replay_rows > LEADING_S * epoch.work.pace.most_rows_per_s
