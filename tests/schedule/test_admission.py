@@ -129,8 +129,8 @@ def test_new_requests_are_good_again_soon_after_a_second_loss():
 
 def test_a_reload_gives_an_overload_no_new_allowance():
     ring = ModelRing(Shape(layers=(4, 4), row_us=200, batch_ms=2))
-    offer(ring, 20, 40, 150, 2)
-    ring.run(36)
+    offer(ring, 20, 64, 150, 2)
+    ring.run(60)
     ring.load(2)
     ring.run(4)
     later = offer(ring, 20, 15, 150, 2, generation=2)

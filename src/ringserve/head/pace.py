@@ -30,8 +30,6 @@ SETTLED_TOKENS = 40
 """The margin grows while more than `BEHIND_SHARE` of the answers of this length are behind."""
 EASY_DECODE = 0.25
 """Beside prefill, decode takes more of the ring than this only to meet its target."""
-SITTING_OUT = 1 / 3
-"""While prompts queue, this share of the streams that are ahead may wait to save a microbatch."""
 LONGEST_PERIOD = 6
 """Streams that yield to replays still get a token in so many times their target."""
 WORTH_HOLDING = 1.1
@@ -42,7 +40,8 @@ TRANSIT_GAIN = 0.1
 OUTLIER = 1.25
 """A trip counts as at most so many times the usual one, since a pause says little of the next."""
 COST_HEARTBEATS = 7
-"""Costs are the median of so many heartbeats', since a few stalls make a stage look slow."""
+ODD_COST = 1.1
+"""A few stalls make a stage look slow, so costs this far above the median of those are ignored."""
 STEP_ROOM = 2.0
 """Prefill steps are large enough for so many times the rows that are asked for."""
 _UNTIMED = RingCosts([StageCost(0, 1e-3, 1e-3, 0)], [1])
@@ -62,8 +61,6 @@ class Pace:
         """The plain rows that fit beside the present streams."""
         self.transit_s = 0.0
         """How long the next prefill step will take to go round."""
-        self.ahead = 0
-        """How many streams could sit out a period, and still meet their deadlines."""
         self.gap_s = 0.0
         """How long a step of the decode lane has lately taken to go round."""
         self._rows = self._context = self._trip_s = 0.0
@@ -105,8 +102,8 @@ class Pace:
     def follow(self, costs: RingCosts, limits: Limits, context: float, weight: float) -> None:
         """Take the stages' newest costs, and the traffic's. See `Budget`."""
         self._costs.append(costs)
-        by_speed = sorted(self._costs, key=lambda each: each.spacing_s(MAX_BATCH_ROWS))
-        costs = by_speed[(len(by_speed) - 1) // 2]
+        usual = sorted(self._costs, key=_step_s)[(len(self._costs) - 1) // 2]
+        costs = usual if _step_s(costs) > ODD_COST * _step_s(usual) else costs
         self.budget = Budget(costs, limits)
         self.gap_s = self.gap_s or costs.trip.step(1)
         overhead_s = self._trip_s and max(0, self._trip_s - self._known_s())
@@ -128,9 +125,6 @@ class Pace:
         easy = EASY_DECODE * (aim == USUAL_AIM and share == 1) if has_prefill else 1
         spare = max(0, easy - self.load.most)
         self.microbatches = budget.microbatches(streams, max(own.most + spare, 1e-9), longest_s)
-        fewer, rows = self.microbatches.number - 1, budget.rows_within(longest_s)
-        if aim == PRESSED_AIM and fewer and streams - fewer * rows < SITTING_OUT * self.ahead:
-            self.microbatches = Microbatches(fewer, rows, longest_s)
 
     def next_microbatch_at(self, ready: Iterable[Session]) -> float:
         """When the period lets another microbatch leave. Until then, prefill has the stages."""
@@ -205,3 +199,7 @@ class Pace:
     def recompute_s(self, start: int, end: int) -> float:
         """How much of the ring's time it takes to compute those positions."""
         return self.cost.plain_rows(size_between(start, end)) * self.cost.row_s
+
+
+def _step_s(costs: RingCosts) -> float:
+    return costs.spacing_s(MAX_BATCH_ROWS)

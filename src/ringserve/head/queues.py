@@ -42,10 +42,6 @@ class Queues:
         """The same, without flex work."""
         return [each for each in self.queued if each.priority is not Priority.FLEX]
 
-    def due_after(self, time: float) -> int:
-        """How many streams need their next token only after this."""
-        return sum(each.token_due > time for state in STREAMING for each in self._in_state[state])
-
     def has_queued(self, session: Session) -> bool:
         return session.state in AWAITS_PREFILL and session in self._in_state[session.state]
 

@@ -27,6 +27,8 @@ REPLAY_SHARE = 0.99
 """Of a tenant's time: what its replays take before its streams."""
 MOST_BOOST = 7 / 8
 """The share of prefill that answers may take, at any weight, if they would be silent too long."""
+SHUT_SHARE = 0.1
+"""Late prompts get this much in an overload, which leaves them nothing otherwise."""
 NEGLECTED_S = 2.0
 LATE_SHARES = 0.5, 0.9
 """Late prompts get a part of their tenant's prefill once they need the first, up to the second."""
@@ -121,10 +123,11 @@ def _press(
         if late := queue.sessions[queue.index(Priority.LATE) :]:
             own_rate = pace.prefill_rows_per_s * min(1, want.weight / queued)
             need = rate_for(late, [each.deadline for each in late]) / own_rate
-            if name in devices.doors and devices.doors[name].clears:
-                need = 1
+            door = devices.doors.get(name)
+            need = 1 if door and door.clears else need
             is_waiting = not all(each.has_begun for each in late)
             queue.late_share = min(need, LATE_SHARES[is_waiting]) * (need >= LATE_SHARES[0])
+            queue.late_share = max(queue.late_share, SHUT_SHARE * bool(door and door.is_shut))
             begun = [each for each in late if each.has_begun]
             need = rate_for(begun, [each.deadline for each in begun]) / top_speed
             still = (each for each in begun if each.read_at + unserved_s < now - NEGLECTED_S)

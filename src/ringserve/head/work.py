@@ -43,10 +43,8 @@ CATCH_UP_ROWS = 2 * BLOCK_ROWS
 LONG_ANSWERS = 4
 """So many answers may all defy the forecast, and none passes the longest silence. To be sure of
 that for any number, a ring would have to keep most of its cache empty."""
-PRESSED = 0.05
+PRESSED = 0.1
 """Prompts queue for time if they take this share of `first_token_s` to read."""
-AHEAD = 3
-"""A stream may sit out if its next token is due in more than so many periods."""
 SHORT_S = 3.0
 """The cache counts as short of room for this long after a prompt has found none."""
 STRETCH = 5
@@ -247,7 +245,6 @@ class Work:
             self.cache.whole_size * BLOCK_ROWS, pace.most_rows_per_s * limits.silence_s
         )
         self.allocator.give_turns(limits, passed_s, served_s)
-        pace.ahead = self.queues.due_after(now + AHEAD * pace.budget.target_s)
         self._blocked = sum(each.lacks_room for each in self.devices.waiting)
         self._short_s = SHORT_S if self._blocked else self._short_s - passed_s
         self._decode_share = shares.divide(self.devices, pace, now, self.queues.unserved_s)
