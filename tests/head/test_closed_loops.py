@@ -66,7 +66,7 @@ def test_lifting_a_true_overload_makes_few_prompts_late_and_delays_no_refusal():
     ring.run(220)
     later = requests[len(requests) // 8 :]
     taken = [each for each in later if not each.ended]
-    assert sum(each.on_time for each in taken) > 0.96 * len(taken) > 600
+    assert sum(each.on_time for each in taken) > 0.97 * len(taken) > 600
     assert all(each.on_time for each in taken if each.arrived > requests[0].arrived + 60)
     assert max(each.ended_at - each.arrived for each in later if each.ended) == 0
 

@@ -105,7 +105,7 @@ def test_a_rings_reported_use_counts_the_other_generation_on_its_devices():
         ring.run(15)
         return ring.report(1).capacity_used
 
-    assert use(1, 2) == pytest.approx(use(1, 1), rel=0.1)
+    assert use(1, 2) >= use(1, 1) > 1.5 * use(1)
 
 
 def share_late_after_two_minutes(losses):

@@ -1,19 +1,8 @@
 """Bounds that the head once kept. The tests of the same scenes elsewhere have looser ones."""
 
 from ringserve.protocol.plan.schema import Limits
-from tests.head.closed_loops import slow_ring
 from tests.known.marks import given, known
 from tests.schedule.model_ring import ModelRing, Shape, offer
-
-
-@known("each lift of an overload lets in prompts that are then late")
-def test_lifting_a_true_overload_makes_under_3_percent_of_prompts_late():
-    ring = slow_ring()
-    requests = ring.offer(14, 200, 200, 5)
-    ring.run(220)
-    taken = [each for each in requests[len(requests) // 8 :] if not each.ended]
-    given(0.97 * len(taken) > 600)
-    assert sum(each.on_time for each in taken) > 0.97 * len(taken)
 
 
 @known("a prompt that is already late gets only what the others leave")
