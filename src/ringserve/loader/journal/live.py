@@ -118,8 +118,6 @@ class LiveLoad(Struct):
     """By internal name, oldest first. The retired ones stay."""
     was_held: bool = False
     """It began as a canary."""
-    was_good: bool = False
-    """It has been its intent's `good`."""
     complete: bool = False
     """It has replaced every other load of its model."""
     failed: bool = False

@@ -331,7 +331,6 @@ class State(Struct):
         for target in reversed(list(intent.targets())):
             if load := self.load(target.generation):
                 load.target = target
-                load.was_good |= target is intent.good
         for live in (live for live in self.live.values() if live.lineage == lineage):
             share = live.load.share and 0.0  # A canary that was withdrawn stays held.
             if live.generation in plans:

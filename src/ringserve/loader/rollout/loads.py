@@ -425,7 +425,9 @@ def _successor(state: State, load: LiveLoad) -> int:
     """The later load that took over from one which served, or 0. A rollback rejects it instead."""
     intent = state.intent(load)
     is_rejected = load.failed or load.held or load.outcome.startswith(UNLOADED)
-    if is_rejected or not (load.was_good and load.has_served and intent.want):
+    is_good = intent.good and intent.good.generation == load.generation
+    was_whole = is_good or all(ring.served for ring in load.planned())
+    if is_rejected or not (was_whole and load.has_served and intent.want):
         return 0
     later = intent.want.generation
     return later if intent.rollback <= load.generation < later else 0
