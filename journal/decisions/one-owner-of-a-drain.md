@@ -64,10 +64,16 @@ Lists were edited in the journal at five places. They now follow from the writte
 The first version let any live plan share a returned host, so a new plan inherited a host from the generation that it replaced.
 A plan that has a standby in use used to inherit the freed host by a guess. Now `--keep-hosts` and `plan show` write that host into the list.
 
+A returned host may stand in for another in one generation of a ring before the other has moved, so it stays in both lists. We first
+allowed that for any host that stood in anywhere. The simulator then moved stages back to a host that an operator had replaced (seed 771234).
+
 ## Checkpoints that come faster than a reload
 
 `--next` is one more pointer in the intent, so it survives a loader's restart, and a rollback clears it.
 We did not let a newer load replace one that only waits for room: with a steady stream of checkpoints it might never finish staging.
+
+The simulator found three faults in the first version. A waiting load followed a move with no note, started on a host that had
+been replaced meanwhile, and waited for ever for a rollback that had been unloaded. It is now placed when it starts.
 
 One run of each, on real processes with a reload of 33 s and five checkpoints 30 s apart. No request failed in either.
 
