@@ -307,7 +307,7 @@ def test_what_leads_in_one_generation_leaves_the_other_its_tokens(stages, genera
     ring.run(30)
     short = ring.ask(20, 2, tenant="other" * bool(generated))
     own = ring.ask(20, 2)  # A tenant's replay goes before its prompts in every generation.
-    ring.run(SILENCE_S)
+    ring.run(SILENCE_S - 30)
     assert long.count == short.count == 2
     assert short.first - short.arrived < 15
     assert (own.refused if generated else own.first) - own.arrived < (0.1 if generated else 15)
