@@ -34,6 +34,12 @@ My first plan opened the resend as a replay. No head refuses a replay, so a clie
 with its prompt alone. At its first token the gateway checks that the copy begins with that token, takes the rest, and replays on the same ring, which has the prompt cached.
 That costs one more prefill step. In return no head changed, and neither did the rules for admission, rollbacks, drains and cached counts.
 
+## Result
+
+`bench cell --rings 3 --gateways 3 --rate 1000 --slowed 4 --warm 30 --seed 1 --scene ring-and-gateway` froze a host and two gateways, on real processes.
+The 94 streams that lost both paused for 11.3 s at the median and 12.8 s at most, against a target of 15. The client's own wait for a silent gateway is 10 s of that.
+All 970 checked answers were right, and the bills agreed with the clients. It was one run, with 17% of CPU time stolen before slowing.
+
 ## Cost
 
 A token adds 23 bytes to the stream, beside about 350, and under 3 µs to the gateway, on a busy machine. Checking a returned copy takes 1.4 µs a token.
