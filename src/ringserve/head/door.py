@@ -19,8 +19,10 @@ BURST_S = 2.0
 """What joins a queue within this time of its first late prompt, or of a replay, is a burst."""
 BURST_QUEUES = 3.2
 """The longest queue that a burst may leave, in times `queue_s`. 800 clients can start together."""
+FEW_REFUSALS = 8
+"""So many in a row may be chance, as when a few long prompts find the cache full."""
 FULL = 0.7
-"""Of `queue_s`."""
+"""A queue that takes this share of `queue_s` to read is too long to wait for a lull."""
 CALM_S = 5.0
 """An overload is over after so long with no refusal."""
 FIRST_SHUT_S = 30.0
@@ -45,6 +47,7 @@ class Door:
     most_sessions: float = 0
     """After `settled_at`, more sessions than this are an overload."""
     refusing_since: float = math.inf
+    refusals: int = 0
     refused_at: float = -math.inf
     opens_at: float = math.inf
     """It is finite while the door is shut."""
@@ -76,9 +79,9 @@ class Door:
 
     def refused(self, now: float) -> None:
         if now > self.refused_at + BURST_S:
-            self.refusing_since = now
-        self.refused_at = now
-        if now >= self.refusing_since + BURST_S:
+            self.refusing_since, self.refusals = now, 0
+        self.refused_at, self.refusals = now, self.refusals + 1
+        if now >= self.refusing_since + BURST_S and self.refusals > FEW_REFUSALS:
             self._shut(now)
 
     def _shut(self, now: float) -> None:

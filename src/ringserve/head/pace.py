@@ -34,10 +34,10 @@ LONGEST_PERIOD = 6
 """Streams that yield to replays still get a token in so many times their target."""
 WORTH_HOLDING = 1.1
 """A microbatch waits for its period only if that is so many times its trip."""
-TRIP_MEMORY = 5
+TRIP_MEMORY = 12
 """A trip is averaged over about so many periods."""
 TRANSIT_GAIN = 0.1
-OUTLIER = 1.25
+OUTLIER = 2.2
 """A trip counts as at most so many times the usual one, since a pause says little of the next."""
 COST_HEARTBEATS = 7
 ODD_COST = 1.1

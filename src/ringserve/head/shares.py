@@ -129,7 +129,9 @@ def _press(
             queue.late_share = min(need, LATE_SHARES[is_waiting]) * (need >= LATE_SHARES[0])
             queue.late_share = max(queue.late_share, SHUT_SHARE * bool(door and door.is_shut))
             begun = [each for each in late if each.has_begun]
-            need = rate_for(begun, [each.deadline for each in begun]) / top_speed
+            # Streams give way only for the longest silence, since slowing them makes all miss.
+            dues = [max(s.deadline, s.silent_since + unserved_s + silence_s) for s in begun]
+            need = rate_for(begun, dues) / top_speed
             still = (each for each in begun if each.read_at + unserved_s < now - NEGLECTED_S)
             queue.neglected = min(still, key=lambda each: each.read_at, default=None)
             want.urgent = max(want.urgent, min(need, LATE_SHARES[0]))
