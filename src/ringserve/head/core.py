@@ -212,7 +212,7 @@ class Head:
             service.make_room()
         if not (epoch.serves or quota.is_followed):
             return
-        service.work.follow(RingCosts(heartbeat.stage_costs(), self._layers), self.limits)
+        service.work.regulator.follow(RingCosts(heartbeat.stage_costs(), self._layers), self.limits)
         service.is_timed = epoch.serves = True
         self._grace_s = GRACE_S
 
@@ -285,7 +285,7 @@ class Head:
             self.limits.mirrored_rows // BLOCK_ROWS,
             self._row_bytes / row_s if row_s else 0,
             row_s * (self._totals.tokens.per_s(now) + self._totals.prompt_rows.per_s(now)),
-            epoch.work.prefill_use(now),
+            epoch.work.regulator.prefill_use(now),
             epoch.work.pace.recompute_s,
         )
         return self._service.mirrors.orders(standbys, epoch.work.sessions.values(), room, now)

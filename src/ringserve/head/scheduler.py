@@ -76,7 +76,7 @@ class Scheduler:
 
     def _microbatch(self, epoch: Epoch, flying_rows: float, now: float) -> Step | None:
         work, pace = epoch.work, epoch.work.pace
-        work.size_microbatches(is_reading=flying_rows > 0)
+        work.regulator.size_microbatches(is_reading=flying_rows > 0)
         if epoch.microbatches >= pace.microbatches.number:
             return None
         if now < (due_at := pace.next_microbatch_at(work.queues.ready)) - TIMER_S:

@@ -321,7 +321,10 @@ class Service:
         work = self.work
         sampled = iter(tokens)
         outgrown = []
-        gaps_s = {tenant: work.gap_s(tenant) for tenant in {s.tenant for s, _, _ in flight.spans}}
+        gaps_s = {
+            tenant: work.regulator.gap_s(tenant)
+            for tenant in {s.tenant for s, _, _ in flight.spans}
+        }
         made = len(tokens)
         for session, start, end in flight.spans:
             if session.first_sent_at is None:

@@ -3,7 +3,7 @@
     states, queues   where each session is in its life
     allocator        gives sessions seats and blocks, and preempts
     batcher          takes their rows for a step
-    pace, shares     size the steps, and divide the ring's time between tenants
+    regulator        has `pace` size the steps, and `shares` divide the time between tenants
     tier             keeps copies of their blocks in host memory
     handover         divides the cache between two placements
 
@@ -14,21 +14,17 @@ its lost rows and others not, and a back end need only be able to write a block 
 import math
 from collections.abc import Iterable
 
-from msgspec.structs import replace
-
-from ringserve.head import shares
 from ringserve.head.allocator import TURN, Allocator
 from ringserve.head.batcher import Batcher
 from ringserve.head.cache import KvCache
-from ringserve.head.devices import LATE_MEMORY_S, Devices
+from ringserve.head.devices import Devices
 from ringserve.head.handover import Handover
-from ringserve.head.pace import CONTESTED_AIM, LONGEST_PERIOD, PRESSED_AIM, USUAL_AIM, Pace
+from ringserve.head.pace import Pace
 from ringserve.head.queues import Queues
 from ringserve.head.quota import Quota
-from ringserve.head.rates import Peak
+from ringserve.head.regulator import Regulator
 from ringserve.head.room import Room
-from ringserve.head.schedule.costs import RingCosts
-from ringserve.head.session import Priority, Session, Tenant
+from ringserve.head.session import Priority, Session
 from ringserve.head.states import State
 from ringserve.head.tenants import Tenants
 from ringserve.head.tier.mover import SPILL_BLOCKS, Mover
@@ -43,19 +39,6 @@ CATCH_UP_ROWS = 2 * BLOCK_ROWS
 LONG_ANSWERS = 4
 """So many answers may all defy the forecast, and none passes the longest silence. To be sure of
 that for any number, a ring would have to keep most of its cache empty."""
-PRESSED = 0.1
-"""Prompts queue for time if they take this share of `first_token_s` to read."""
-SHORT_S = 3.0
-"""The cache counts as short of room for this long after a prompt has found none."""
-STRETCH = 5
-STRETCHED_S = 30.0
-"""A ring with a slow stage, or too deep for its targets, has little to keep by meeting them. In an
-overload, and for this long after it, it aims at so many times its targets, and so serves more."""
-LATE_STRAIN = 2.0
-FEW_A_SECOND = 1.0
-"""What missed deadlines add to the strain, and the rate below which tokens count for less."""
-MOST_GAP_STRAIN = 1.3
-"""The memory of long gaps must not outweigh a queue that makes first tokens late now."""
 
 
 def most_risked_rows(cache_rows: int, rows_in_a_silence: float) -> float:
@@ -75,6 +58,7 @@ class Work:
         """Those that are not closed."""
         self.tenants = tenants = Tenants()
         self.queues = queues = Queues(tenants, pace)
+        self.regulator = Regulator(queues, tenants, pace)
         self.room = room = Room(cache, tenants, self.sessions.values())
         self.allocator = Allocator(cache, self.tier, room, queues, tenants, pace)
         self.batcher = Batcher(queues, self.allocator, room, pace)
@@ -82,15 +66,6 @@ class Work:
         self.handover = Handover(cache, self.allocator, self.sessions.values())
         self.predecessor_claims: tuple[Claim, ...] = ()
         self._joined_until = math.inf
-        self._decode_share = 1.0
-        self._short_s = self._stretched_s = 0.0
-        self._blocked = 0
-        """How many waiting sessions lacked room in the cache, at the last tick."""
-        self._is_contested = False
-        self._gap = Peak(LATE_MEMORY_S)
-        self._gaps = 0
-        """Those that have begun since the last tick."""
-        self._sized_for: object = None
 
     @property
     def devices(self) -> Devices:
@@ -134,7 +109,7 @@ class Work:
         """Take a token that does not end its answer."""
         session.tokens.append(token)
         session.tenant.tokens += 1
-        self._gaps += 1
+        self.regulator.gaps += 1
         if session.state is State.PREEMPTED:
             self.allocator.release_if_settled(session)
         elif not (session.returned % BLOCK_ROWS or self.cache.grow(session)):
@@ -196,109 +171,26 @@ class Work:
         else:
             self.queues.recount(session)
 
-    # Time
-
-    def follow(self, costs: RingCosts, limits: Limits) -> None:
-        """Size the steps for the stages' newest costs, and for the present sessions."""
-        pace, waiting = self.pace, self.queues.waiting
-        rows = sum(each.unsent_rows for each in waiting)
-        spans = [(each, each.sent, len(each.tokens)) for each in waiting]
-        weight = pace.plain_rows_of(spans) / rows if rows else 1
-        if self._stretched_s > 0 and (costs.slow_stages or costs.trip.fixed_s > limits.token_gap_s):
-            gap_ms, first_s = STRETCH * limits.token_gap_ms, STRETCH * limits.first_token_s
-            limits = replace(limits, token_gap_ms=gap_ms, first_token_s=first_s)
-        pace.follow(costs, limits, shares.weigh(self.tenants, pace), weight)
-        self._size()
-
-    def _size(self) -> None:
-        waiting = self.devices.waiting
-        flying_rows = sum(each.flying_rows for each in self.devices.tenants)
-        self._sized_for = None
-        self.size_microbatches(is_reading=flying_rows > 0)
-        self.pace.size_prefill(waiting.rows, flying_rows)
-
-    def size_microbatches(self, *, is_reading: bool) -> None:
-        devices, pace, streams = self.devices, self.pace, self.queues.streams
-        is_short = self._short_s > 0
-        has_prefill = is_reading or len(devices.waiting) + len(devices.flex) > self._blocked
-        is_pressed = self.wait_s > PRESSED * pace.budget.limits.first_token_s and not is_short
-        aim = CONTESTED_AIM if self._is_contested else PRESSED_AIM if is_pressed else USUAL_AIM
-        if self._sized_for != (facts := (streams, has_prefill, aim)):
-            self._sized_for = facts
-            others = devices.load_beside(pace)
-            share = self._decode_share
-            if share < 1:
-                share *= streams / max(1, streams, sum(each.streams for each in devices.tenants))
-            seats = streams if share < 1 else shares.seats(self.tenants, streams)
-            pace.size_microbatches(seats, share, others, aim, has_prefill=has_prefill)
-
-    def gap_s(self, tenant: Tenant) -> float:
-        """How far a stream's deadline moves with each token."""
-        return self.pace.budget.target_s / max(tenant.speed, 1 / LONGEST_PERIOD)
-
     def tick(self, limits: Limits, passed_s: float, served_s: float, now: float) -> None:
         """`served_s` is the clock of time served, which has moved on by `passed_s`."""
-        pace = self.pace
         self.queues.unserved_s = now - served_s
         self.room.forecast.tick(passed_s)
         self.room.forecast.most_risked_rows = most_risked_rows(
-            self.cache.whole_size * BLOCK_ROWS, pace.most_rows_per_s * limits.silence_s
+            self.cache.whole_size * BLOCK_ROWS, self.pace.most_rows_per_s * limits.silence_s
         )
         self.allocator.give_turns(limits, passed_s, served_s)
-        self._blocked = sum(each.lacks_room for each in self.devices.waiting)
-        self._short_s = SHORT_S if self._blocked else self._short_s - passed_s
-        self._decode_share = shares.divide(self.devices, pace, now, self.queues.unserved_s)
-        doors = self.devices.doors.values()
-        queues = self.devices.waiting.queues.values()
-        is_flooded = bool(doors) or any(q.sessions[0].priority < Priority.PROMPT for q in queues)
-        has_rivals = len({each.name for each in self.devices.tenants}) > 1
-        is_slowed = any(each.is_slowed for each in self.devices.tenants)
-        self._is_contested = has_rivals and (is_flooded or is_slowed)
-        is_shut = any(each.is_shut for each in doors)
-        self._stretched_s = STRETCHED_S if is_shut else self._stretched_s - passed_s
-        self._size()
+        self.regulator.tick(limits, passed_s, now)
         others = [each for each in self.devices.heads if each is not self.tenants]
         claims = [claim for each in others for claim in each.claims()]
         if not any(each.is_draining for each in others):  # Its head is on another host.
             claims += self.predecessor_claims
         self.tenants.note_others(claims, self.predecessor_claims)
-        self._time_gaps(limits, passed_s, now)
         self.cache.reuse.now = now
         self.tier.tick()
-
-    def _time_gaps(self, limits: Limits, passed_s: float, now: float) -> None:
-        """This counts what clients see, with the pauses that the pace's estimates leave out."""
-        devices = self.devices
-        devices.streams.add(self.queues.streams * passed_s, now)
-        devices.gaps.add(self._gaps, now)
-        self._gaps = 0
-        gap_s = devices.streams.per_s(now) / (FEW_A_SECOND + devices.gaps.per_s(now))
-        self._gap.follow(min(gap_s / limits.token_gap_s, MOST_GAP_STRAIN), passed_s)
 
     def leave_if_absent(self, now: float) -> None:
         if now > self._joined_until and len(self.devices.heads) > 1:
             self.join(Devices())
-
-    # Load
-
-    @property
-    def wait_s(self) -> float:
-        return max(0, self.devices.waiting.rows) / self.pace.prefill_rows_per_s
-
-    def prefill_use(self, now: float) -> float:
-        """The share of the room for prefill that clients of any generation want."""
-        queued = self.wait_s / self.pace.budget.limits.first_token_s
-        is_crowded = any(each.is_slowed for each in self.tenants)
-        read = self.devices.prefilled.per_s(now) / self.pace.prefill_rows_per_s
-        return min(1, read + queued + is_crowded)
-
-    def strain(self, limits: Limits, now: float) -> float:
-        """See `RingReport.strain`."""
-        devices = self.devices
-        late = devices.misses.per_s(now)
-        late /= FEW_A_SECOND + devices.first_tokens.per_s(now)
-        first = (self.wait_s + self.pace.transit_s) / limits.first_token_s
-        return max(self._gap.value, first) + LATE_STRAIN * late
 
     def check_invariants(self, in_flight: Iterable[Session]) -> None:
         away = set(in_flight) | self.tier.fetching
