@@ -30,6 +30,9 @@ A refused request tries another ring only under the same test, or under 1.2 for 
 
 The last row sent gateways a third more messages. The runs at 2.8 times were scored from 30 to 60 s, which includes the time in which the doors first shut.
 
+On four light rings with the finished head, 4,350 tokens/s a ring were 100.0% good. After a crowd of 4.15 times the traffic for 30 s, service was back in 20 s, against a target of 10.
+Retries probably keep the rings full meanwhile, and a spread `Retry-After` makes them last longer. That was not tested alone.
+
 Long conversations near capacity (`experiments/long_conversations.py 1.25`) used to slide from 90% good to 36%, as 22% of turns lost their cache. None loses it now.
 They stay at 70 to 85%, but fell to 44 and 51% for one minute while doors were shut, and then recovered. With every turn pinned to its home, the old head gave 77%.
 
