@@ -164,6 +164,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The stand-in's kernel and delay](decisions/stand-in-kernel.md) | 2027-01-05 | `backends` | Stands |
 | [Mixtures of experts](decisions/experts.md) | 2027-01-08 | `backends` | Stands |
 | [Checkpoints in FP8](decisions/fp8.md) | 2027-01-08 | `backends` | Stands |
+| [BF16 arithmetic](decisions/bf16.md) | 2027-01-10 | `backends` | Stands |
 | [Why there is no back end for GPUs](decisions/no-gpu-yet.md) | 2027-01-08 | `backends` | Stands |
 
 ### Testing

@@ -144,7 +144,7 @@ def main():
     parser.add_argument("--model", default="HuggingFaceTB/SmolLM2-135M-Instruct")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3], help="one a round")
     parser.add_argument("--streams", type=int, nargs="+", default=[1, 16, 64])
-    parser.add_argument("--check", type=int, default=8, help="answers to compare with `reference`")
+    parser.add_argument("--check", type=int, default=8, help="answers to compare with `auto`'s")
     parser.add_argument("--port", type=int, default=26000)
     args = parser.parse_args()
     model = resolve_model(args.model, Path.cwd())
