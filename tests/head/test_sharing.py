@@ -396,3 +396,13 @@ def test_trips_that_a_frozen_clock_times_at_nothing_stop_no_head():
     request = ring.ask(100, 2)
     ring.run_dry()
     assert request.good
+
+
+def test_a_head_that_has_not_ticked_yet_takes_no_fresh_replay_for_a_silent_one():
+    ring = small()
+    ring.head.close()
+    while not ring.head.serving:
+        ring.run(0.001)
+    replay, new = ring.replay(3000, 2), ring.ask(50, 2)
+    ring.run_dry()
+    assert replay.finished and new.finished

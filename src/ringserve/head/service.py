@@ -96,6 +96,7 @@ class Service:
 
     def open(self, gateway: int, request: Open, now: float) -> None:
         work = self.work
+        work.queues.unserved_s = now - self.served_s  # It may not have ticked yet, or for long.
         if self._find(request.session):
             return
         if blocks_for(request.longest) > work.cache.whole_size:
