@@ -8,6 +8,7 @@ import asyncio
 import json
 import math
 import random
+import re
 import sys
 import time
 from pathlib import Path
@@ -100,6 +101,14 @@ def headers_of(call):
     return {name: str(value) for name, value in given.items() if value}
 
 
+def copy_of(call):
+    """Some clients spoil their copy of the tokens: they lose its middle, or repeat a part."""
+    copy, way = call.get("copy", []), call["body"]["seed"] // 2 % 4
+    half = len(copy) // 2
+    copy = [copy[:half] + copy[half + 1 :], copy[:half] + copy, copy, copy][way]
+    return {"ringserve_copy": " ".join(copy)} if copy else {}
+
+
 async def exchange(call, leg, leave_after):
     stream, heard = call["body"]["stream"], time.time()
 
@@ -112,11 +121,12 @@ async def exchange(call, leg, leave_after):
     host, port = leg["gateway"].split(":")
     reader, writer = await wait(asyncio.open_connection(host, int(port)))
     try:
-        data, key = json.dumps(call["body"]).encode(), TENANTS[call["tenant"]]
+        data, key = json.dumps(call["body"] | copy_of(call)).encode(), TENANTS[call["tenant"]]
         head = {"Host": host, "Content-Length": len(data), **headers_of(call)}
         head |= {"x-api-key": key} if call["api"] == "messages" else {}
         head |= {} if "x-api-key" in head else {"Authorization": f"Bearer {key}"}
         head |= {"Last-Event-ID": call["after"]} if call.get("after") else {}
+        head |= {"Ringserve-Copy": "true"} if call["body"]["seed"] % 2 else {}
         lines = [f"POST /v1/{call['api'].replace('chat', 'chat/completions')} HTTP/1.1"]
         lines += [f"{name}: {value}" for name, value in head.items()]
         writer.write("\r\n".join(lines).encode() + b"\r\n\r\n" + data)
@@ -128,6 +138,7 @@ async def exchange(call, leg, leave_after):
             *events, rest = (rest + piece).split(b"\n\n") if stream else [rest + piece]
             for event in events:
                 fields = dict(line.split(": ", 1) for line in event.decode().split("\n"))
+                call.setdefault("copy", []).extend(re.findall(r"(?m)^: copy (.+)", event.decode()))
                 if "data" not in fields:
                     continue
                 heard = time.time()

@@ -43,7 +43,8 @@ def brief(call):
 def refer(program, definitions, model, api, bodies):
     if own := definitions.get(Path(model).name):
         return [stand_in.answer(own["seed"], own["layers"], body) for body in bodies]
-    argv, given = [program, "reference", model, "--api", api], "\n".join(map(json.dumps, bodies))
+    argv = [program, "reference", model, "--api", api, "--precision", "float32"]
+    given = "\n".join(map(json.dumps, bodies))
     lines = subprocess.check_output(argv, input=given.encode()).splitlines()
     for line, leg in zip(lines, legs := [new_leg("") for _ in bodies], strict=True):
         take(leg, json.loads(line))

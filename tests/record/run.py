@@ -44,7 +44,14 @@ context_tokens = 16384
 cache_rows = 100000
 spare_after_s = 5
 """
-EXPERTS = "[llama]\nthreads = 1\n[limits]\ncache_rows = 6144\nspare_after_s = 5\n"
+# Only float32 can be held to the scores of `transformers`.
+EXPERTS = """[llama]
+threads = 1
+precision = "float32"
+[limits]
+cache_rows = 6144
+spare_after_s = 5
+"""
 TESSALY = "[stand_in]\nbatch_ms = 1.0\nrow_us = 5.0\nload_s = 10\ndevice_gb = 73\n"
 LIGHT = "[stand_in]\nbatch_ms = 1.0\nload_s = 1\n[reload]\nplace_s = 120\n"
 FEATURES = ("calm", "gateways", "serial", "storm")
