@@ -226,3 +226,4 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [What became of each bug](reviews/what-became-of-each-bug.md) | 2027-01-09 |  |
 | [A record of the one log under faults](reviews/record-of-the-one-log.md) | 2027-01-10 |  |
 | [Weights and requests of 0.11.0, in use](reviews/weights-and-requests-in-use.md) | 2027-01-10 |  |
+| [The independent check of 0.12.0](reviews/check-of-0.12.0/README.md) | 2027-01-10 | With its scripts, and the changed fault tests |
