@@ -382,6 +382,7 @@ and not all of those have an entry.
 
 - [A key removed in place worked while lines were appended](gateway/appends-put-off-a-revocation.md)
 - [The balancer never used a gateway that had a new address](gateway/balancer-keeps-an-old-address.md)
+- [Long conversations fell from 90% good to under 20%, with no fault](gateway/long-conversations-cliff.md)
 - [A keys file that kept changing revoked nothing](gateway/busy-keys-file.md)
 - [`echo` with `n` froze a gateway, and passed its bound on memory](gateway/echo-passed-the-memory-bound.md)
 - [An emptied keys file never revoked its keys](gateway/emptied-keys-file-never-revokes.md)
