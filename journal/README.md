@@ -172,6 +172,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | Entry | Date | Package | Status |
 |---|---|---|---|
 | [The simulator: what it found, what it missed, and what it excuses](decisions/simulator.md) | 2027-01-05 | `proof` | In part: [The next entry](decisions/the-log-in-the-simulator.md) replaced its store and the excuses for it |
+| [A cell on one machine](decisions/a-cell-on-one-machine.md) | 2027-01-10 | `proof` | Stands |
 | [The log in the simulator](decisions/the-log-in-the-simulator.md) | 2027-01-10 | `proof` | Stands |
 | [Taking out each safeguard](decisions/safeguards.md) | 2027-01-05 | all | In part: Only those of the fence, the lease, the log and usage are kept |
 | [Which known issues are limits](decisions/true-limits.md) | 2027-01-08 | all | Stands |

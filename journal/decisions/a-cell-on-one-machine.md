@@ -52,3 +52,30 @@ full speed, but it had so much stolen that this comparison is weak. It should be
 
 Both are kinder than real machines near capacity. Light rings have no cost of CPU in gateways or heads, and slowed time makes every
 core N times faster.
+
+## The scenes, before and after
+
+One run each, on one seed. Light rings of 0.12.0 are from 8b3abecb, before the head's last changes.
+
+| Scene, on light rings | 0.10.0 | 0.12.0 | Target |
+|---|---|---|---|
+| `sick`, 10 rings: good | 91.2% | 98.6% | 99% |
+| `slow`, 10 rings: good | 99.8% | Not run | 99% |
+| `overload`, 4 rings: good tokens/s a ring; later turns | 2,942; 17% | 3,887; 72% | 4,000; 85% |
+| `crowd`, 4 rings: back after; later turns | 10 s; 43% | 15 s; 84% | 10 s |
+| `shortage`, 10 rings: back after | 10 s | 0 s | 10 s |
+| `lose-tenth`, 10 rings, with no gateway or loader lost: good; back after | 92.4%; 5 s | 92.3%; 5 s | 85%; 15 s |
+| `false-alarm`, 32 rings: good | 100% | Not run | |
+
+In the overload no turn lost its cache, but 1,732 of about 7,000 admitted requests had a late first token. So the head admits too many.
+No run of 84 light rings has finished: each was stopped for lack of CPU time.
+
+| 32 real rings | Slowed | Machine busy | Median gap | Good | Met streams within 2 s; their p99 | Busiest thread |
+|---|---|---|---|---|---|---|
+| 0.10.0, `lose-host` | 10 | 57% | 159 ms | 99.5% | 0%; 3.57 s | 0.69, a gateway |
+| f2036007, `lose-host` | 9 | 75% | **237 ms** | **0.6%** | 97.1%; 2.22 s | 0.49, a gateway |
+| The same run, `lose-head` | | | | **3.4%** | 44.9%; 3.32 s | |
+
+No time was stolen, no stream was lost, and all 75,641 answers and their bills were right. **The run of f2036007 must be repeated.**
+Sixteen processes of light rings shared its machine at idle priority, which was a mistake. So it does not show whether they or the new
+head and hops made its gaps so long.

@@ -48,3 +48,22 @@ bounds were set in the source for that run, to the same values.
 
 The agents' last rise is 1.5% where 2% is allowed, and was 0.7% in the soak of 0.5.0 above. It is slowing, but
 one run cannot show that it stops.
+
+## With the default bounds
+
+`journal/experiments/soak_memory.py` sent 654,000 small requests in 56 minutes to one ring of two hosts, early in the work on 0.12.0. Each
+conversation was new and had two turns, one request in twenty had an idempotency key, and a reload began every two minutes. None failed.
+
+| MiB of anonymous memory, after so many thousand requests | 22 | 114 | 209 | 311 | 432 | 532 | 654 |
+|---|---|---|---|---|---|---|---|
+| The ledger | 59 | 100 | 124 | 126 | 127 | 126 | 129 |
+| The loader | 51 | 52 | 51 | 54 | 56 | 57 | 56 |
+| The gateway | 51 | 77 | 95 | 108 | 116 | 119 | 125 |
+| The head's agent | 77 | 114 | 138 | 193 | 192 | 191 | 203 |
+| The other agent | 38 | 38 | 38 | 40 | 39 | 42 | 41 |
+
+- **The ledger levels off** once SQLite's cache of 64 MiB is full.
+- The loader grew by 5 MiB. Its cache of keys may grow to 64 MiB, and this run bound too few keys to fill it.
+- **The gateway stayed between 119 and 126 MiB from 450,000 requests on.** Its tables of conversations and of answers each hold up to 262,144
+  entries, and the first fills at about 520,000 requests. One run so little past that point cannot rule out a slow leak.
+- The head's agent follows the number of blocks that a generation has cached, it seems, since it rose whenever the requests came faster. That was not traced.
