@@ -23,9 +23,10 @@ A decision that stands in part has a note that says what replaced the rest. The 
 |---|---|---|---|
 | [The main job and its target](decisions/main-job.md) | 2027-01-05 | `proof` | In part: The headline is now taken on [shaped hosts](measurements/shaped-hosts.md) |
 | [The first working version](decisions/first-working.md) | 2027-01-05 | all | Stands |
-| [One planner over stages and links](decisions/planner.md) | 2027-01-06 | `head` | Stands |
+| [One planner over stages and links](decisions/planner.md) | 2027-01-06 | `head` | Replaced by the [self-clocked head](decisions/self-clocked-head.md) |
 | [The schedule](decisions/schedule.md) | 2027-01-05 | `head` | Replaced by [planner](decisions/planner.md) |
 | [The schedule through a reload, and past the knee](decisions/schedule-reloads.md) | 2027-01-05 | `head` | Replaced by [planner](decisions/planner.md) and [overload](decisions/overload.md) |
+| [A self-clocked head, and one queue](decisions/self-clocked-head.md) | 2027-01-10 | `head` | Stands |
 | [Prefill pauses between layers](decisions/pauses.md) | 2027-01-10 | `host` | Stands |
 | [Running ahead of the stages](decisions/running-ahead.md) | 2027-01-05 | `head` | In part: Lent pages are gone, and the notice is 3 ms: see [links](decisions/links.md) and [planner](decisions/planner.md) |
 | [Warming a new generation's cache](decisions/reload-warming.md) | 2027-01-06 | `gateway` | Stands |
@@ -36,15 +37,15 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Staging before a reload](decisions/staging-before-a-reload.md) | 2027-01-08 | `host` | Stands |
 | [Refusing early, and sharing a ring among tenants](decisions/overload.md) | 2027-01-06 | `head` | In part: [admission](decisions/admission.md) replaced its shedding and resting |
 | [One rule for admission](decisions/admission.md) | 2027-01-07 | `head` | In part: [The next entry](decisions/one-admission-rule.md) replaced its order and its preemption |
-| [Late prompts get what the others leave](decisions/one-admission-rule.md) | 2027-01-08 | `head` | Stands |
+| [Late prompts get what the others leave](decisions/one-admission-rule.md) | 2027-01-08 | `head` | In part: The [self-clocked head](decisions/self-clocked-head.md) replaced its limits |
 | [An answer that has begun finishes, in a cache that is kept full](decisions/full-cache.md) | 2027-01-06 | `head` | Stands |
 | [Learning a cost with a knee and a term for context](decisions/cost-of-attention.md) | 2027-01-08 | `head` | Stands |
 | [A tier of the cache in host memory](decisions/host-tier.md) | 2027-01-08 | `head` | Stands |
 | [Evicting by what will be used](decisions/eviction.md) | 2027-01-08 | `head` | Stands |
 | [Reloading under agents on a full device](decisions/reloading-agents.md) | 2027-01-08 | `gateway` | Stands |
-| [An overload is lifted now and then](decisions/overloads-end.md) | 2027-01-08 | `head` | Stands |
-| [Two generations in one round, and the speed targets that are still missed](decisions/two-generations-in-a-round.md) | 2027-01-08 | `head` | Stands |
-| [A light tenant has its share of each microbatch](decisions/shares-of-a-microbatch.md) | 2027-01-08 | `head` | Stands |
+| [An overload is lifted now and then](decisions/overloads-end.md) | 2027-01-08 | `head` | In part: The [self-clocked head](decisions/self-clocked-head.md) has a simpler door |
+| [Two generations in one round, and the speed targets that are still missed](decisions/two-generations-in-a-round.md) | 2027-01-08 | `head` | Replaced by the [self-clocked head](decisions/self-clocked-head.md) |
+| [A light tenant has its share of each microbatch](decisions/shares-of-a-microbatch.md) | 2027-01-08 | `head` | Replaced by the [self-clocked head](decisions/self-clocked-head.md) |
 
 ### The data path
 
