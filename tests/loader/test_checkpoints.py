@@ -228,3 +228,4 @@ def test_a_load_that_waits_puts_no_stage_on_a_host_that_was_replaced_meanwhile()
     assert "h2 was replaced" in why(world.answer(waiting))
     world.run(5)
     assert serving(world) == {("b", "h1", "h3")} and not world["h2"].running()
+    assert world.states()[3] == "retired", "it never started, so it has not failed"

@@ -135,8 +135,8 @@ def _end_queued_loads(review: Review, host: str) -> None:
     """A load that waits its turn must not put stages on a host that is being switched off."""
     for lineage, intent in review.state.intents.items():
         if intent.queued and any(host in ring.hosts for ring in intent.queued.written.rings):
-            why = f"host {host} was replaced while it waited"
-            review.journal.write(records.LoadStopped(intent.queued.generation, why, failed=True))
+            why = f"cancelled, since host {host} was replaced while it waited"
+            review.journal.write(records.LoadStopped(intent.queued.generation, why))
             review.journal.intend(lineage, replace(intent, queued=None))
 
 

@@ -87,7 +87,7 @@ def _start_next(review: Review, lineage: int, target: Target) -> None:
     try:
         plan, _ = placements.as_placed(review, lineage, target.written)
     except RingserveError as error:
-        journal.write(records.LoadStopped(target.generation, str(error), failed=True))
+        journal.write(records.LoadStopped(target.generation, f"cancelled, since {error}"))
         journal.intend(lineage, replace(intent, queued=None))
     else:
         journal.intend(lineage, intents.load(intent, replace(target, plan=plan)))
