@@ -79,3 +79,6 @@ No run of 84 light rings has finished: each was stopped for lack of CPU time.
 No time was stolen, no stream was lost, and all 75,641 answers and their bills were right. **The run of f2036007 must be repeated.**
 Sixteen processes of light rings shared its machine at idle priority, which was a mistake. So it does not show whether they or the new
 head and hops made its gaps so long.
+
+One real ring, 20 to 25 s into the same traffic, points to a thin margin. With about 240 streams, 0.12.0 had a median gap of 183 ms (slowed
+by seven, on one core, 16% stolen). With about 280, 0.10.0 had 153 ms (slowed by six, on five shared cores, 33% stolen). The limit is 200 ms.
