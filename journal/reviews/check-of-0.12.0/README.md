@@ -55,6 +55,7 @@ Doubtful changes were judged by running the old scene on the new code. The rigs 
 | `05111f9d` pairs the loader's old disk with an empty copy only if the loader is no holder | **Sound.** Its seed destroyed two holders, and within 6 s put the loader's disk back and emptied the third. That is every copy, where the promise is for one. The loader waited for an operator. Each fault alone still strikes small clusters |
 | `b0f13196` and `d78a9859` move the xfail of reused numbers to `test_marks.py` | As strict. The scene now tells the core of the cold start. A test on real etcd plays it with no such help, and another puts folders back under running members |
 | The simulator runs the handover, pauses and copies, audits more reviews, and has two more ambushes | Stricter |
+| `test_a_weaker_rule_is_caught` stopped catching a loader that confirms from its own disk | Only one of its 30 seeds had caught that in 0.11.0, and new timing lost it, with or without `05111f9d`. The aim `holders` has a new fault for it. Four of the same seeds now catch it, and 40 pass with the real rule. Nobody else has checked this change |
 | The checker lets a returned host stand by for rings that share a standby, and a superseded load is not complete | Looser by just the changelog's new rules |
 | `27efd912` deletes the tests of waiting for a gateway that was busy | Their mechanism has gone. `drains.py` plays their scenes under `overlap`. A swap no longer waits, as the changelog says |
 | Five xfails of drains and two of standbys | Six pass with the same scene. The seventh, a takeover during a swap, became a stated limit with its own test |

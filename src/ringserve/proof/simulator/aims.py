@@ -32,7 +32,15 @@ AIMS = {
     "old disks": Aim(
         ("old disk of the loader", "empty disk of the loader", "load", "unload"), 1, 2
     ),
-    "holders": Aim(("most holders away", "most holders destroyed", "old disk of the loader"), 8),
+    "holders": Aim(
+        (
+            "most holders away",
+            "most holders destroyed",
+            "old disk of the loader",
+            "commit with no holders",
+        ),
+        8,
+    ),
     "no holders": Aim(
         ("takeover with no holders", "unload with no holders"), ONCE, has_spares=True
     ),

@@ -39,6 +39,7 @@ class LogFaults(Faults):
             LOST_LOG: self._lose_log,
             "takeover with no holders": self._take_over_alone,
             "unload with no holders": self._unload_alone,
+            "commit with no holders": self._commit_alone,
             "load beside an island": self._load_beside_island,
         }
         if self._may_lose_log:
@@ -120,6 +121,18 @@ class LogFaults(Faults):
         why = "an unload has waited for holders"
         self._world.after(ALONE_S, lambda: self._world.require(not operator.open, why))
         return None
+
+    def _commit_alone(self) -> None:
+        """The loader's disk goes back soon after it alone has got a load."""
+        for holder in self._holders(3):
+            self._strike(LOST_HOST, partial(self._kill_node, holder))
+        self._load()
+
+        def put_back() -> None:
+            if not self.stopped:
+                self._strike(kind := "old disk of the loader", self._all_kinds[kind])
+
+        self._world.after(0.5, put_back)
 
     def _forget_gateway(self, hosts: tuple[str, ...] = ()) -> Injected:
         """It is cut off with these hosts, and may answer on. So a later load must fence it."""
