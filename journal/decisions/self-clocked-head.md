@@ -29,7 +29,8 @@ by ten points and reruns with another constant by two, so small differences mean
 | Steady, all hosts stopped together for 200 ms, 9% of the time | 2 | 2,990 | 99.2 | 98.5 |
 | Steady at 1 Gbit/s | 2 | 1,940 | | 99.5 |
 | 60 agents through a reload | 2 | | 99.7 | 99.4, in 286 s for 220 |
-| Three times capacity: good tokens/s | 1 | 14,300 | about 3,850 | 4,398 (a) |
+| One stage five times slower: tokens/s of the answers taken, none good | 1 | 2,400 | 1,324 | **1,156** |
+| Three times capacity: good tokens/s | 1 | 14,300 | about 3,850 | 4,246 |
 
 (a) Before the last corrections below. The overload's "before" scored 300 s, and its "after" 120 s.
 
@@ -39,6 +40,8 @@ about 91% by that arithmetic, but would also refuse a pool of clients that is st
 
 **A quiet ring gains nothing,** as the study foresaw: its knee stays near 4,300, where the target was 4,400. With each host stopped
 for 200 ms on its own, 9% of the time, nothing was good at 2,000: six such hosts add about 60 ms to a trip of 105.
+
+**The slow stage loses 13%,** though it runs about 88% of its rows. Stretching the targets 8 times, for 5, gave 1,204. The cause of the rest is not known.
 
 There is **one run on real processes**, and it is spoilt: all 32 virtual cores were busy, with 5 to 7% stolen, most of it early.
 
