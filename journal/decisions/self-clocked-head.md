@@ -53,6 +53,10 @@ There is **one run on real processes**, and it is spoilt: all 32 virtual cores w
 
 No answer was wrong. That run had the first fault below, which shows as its 1,014 missed mean gaps.
 
+**An open doubt.** Two more real runs, in slowed time and both disturbed by other work, had long gaps: a median of 183 ms on one ring at under half load,
+where `c4cf386d` had 153, and 237 ms on 32 rings at 3,200. The first is partly by design: decode takes over a quarter of the ring (`EASY_DECODE`) only to meet its
+target, so streams hold little slack. Repeat them on an idle machine before trusting any figure here.
+
 ## What each part gives
 
 On the stalled reload, seed 1. Each pair differs in one thing.
