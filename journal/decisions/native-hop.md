@@ -4,7 +4,7 @@
 `saturate` was to reach 13,000 tokens/s. The plan was one native path for a whole hop, after a prototype
 (`experiments/hop_forward.c`) whose agents took 98 µs a row where ours took 232.
 
-**The result.** Both aims were missed, and the native path was not built. A row takes about 0.88 of its former time, and `saturate` is no faster.
+**The result.** Both aims were missed, and the native path was not built. A row takes 0.87 to 0.93 of its former time, and `saturate` gives 10,900 to 11,850.
 
 Figures are µs a row over a whole ring, on shaped hosts at 10 Gbit/s, on AMD EPYC virtual machines. "Loops" are 720 closed loops
 of chat's mix, at about 11,000 rows/s. `experiments/hop_cpu.py` takes them by kind of thread. No answer was wrong.
@@ -56,6 +56,23 @@ Changes 1 and 2 were not timed apart. The profile gives the first 5 µs, which l
 Lending alone, on six cores with 6 to 12% stolen, took senders and receivers from 139 and 141 to 117, in one run. Change 5 took the loops from
 55 to 61 down to 50, in one run with 14% stolen.
 
+## Against `c4cf386d` and the prototype
+
+These are three runs of `57bc9c8b`, on a quiet 32-core machine with at most 0.2% stolen. Loops ran side by side on 8 cores each, and `saturate` in turn on all 32.
+
+| | `c4cf386d` | Now | The prototype |
+|---|---|---|---|
+| Loops, µs a row | 424, 405, 396 | 367, 375, 355 | |
+| ... agents without the head's, and senders | 217, 209, 202 | 180, 187, 178 | 126, 122, 121 |
+| ... stages | 147, 143, 138 | 121, 126, 118 | 60, 58, 58 |
+| ... tokens/s; median gap, ms | 3,766 to 3,810; 176 | 3,559 to 3,586; 190 | |
+| `saturate`, tokens/s | 10,181, 10,141, 10,035 | 11,561, 11,847, 10,913 | |
+| ... its busiest sender; the head's loop | 77 to 84%; 79 to 83% | 81 to 92%; 78 to 81% | |
+
+The prototype has no head, gateway, loader or KV cache. With about 60 µs for the first three it would take 0.6 of `c4cf386d`, so the aim is the roofline here.
+**Half of the remaining gap is in the stages,** which is more than the profile explains. Look there first: at the spin around a flag,
+at the wake-up for each layer, and at how long rows wait between two stages.
+
 ## Options for the sender
 
 One link alone (`experiments/hop_ways.py`), in µs a row on that link, two runs each:
@@ -105,10 +122,10 @@ We suspect that clearing a page was only the first touch of lines that the recei
 | A step's checks as one C call | 10 µs | See [a native step](native-step.md) |
 | The sender as a thread | Its orders and reports | It would wait for the head's loop: see [links](links.md) |
 
-Together these might take 50 µs off about 390. They are estimates from the profile.
+Together these might take 50 µs off about 390. They are estimates from the profile, and the prototype's lead of about 120 µs says that they are too low.
 
 ## Wrong guesses
 
-- That the prototype's lead was mostly Python. On these machines its agents take 123 to 164 µs, though always with much time stolen.
+- That links could cost the prototype's 98 µs. On these machines its agents take 121 to 126 µs.
 - That lending would halve the sender's kernel time in `saturate`, as clearing and copying had suggested.
 - That huge pages under the rows would speed up the cipher or the layers. They changed neither.
