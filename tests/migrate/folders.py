@@ -69,3 +69,9 @@ def wait_until_sound(cluster):
 
 def _is_sound(status):
     return status["rings"] and all(ring["healthy"] for ring in status["rings"])
+
+
+def history_of(seen):
+    """What that release printed, with the key that `history --json` has gained since."""
+    loads = [load | {"label": ""} for load in seen["history"]["loads"]]
+    return seen["history"] | {"loads": loads}

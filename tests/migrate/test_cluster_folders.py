@@ -98,7 +98,7 @@ def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(
     status = cluster.json("status")
     assert (rings(status), stages(status)) == (rings(seen["status"]), stages(seen["status"]))
     assert assigned(cluster) == before
-    assert cluster.json("history") == seen["history"]
+    assert cluster.json("history") == folders.history_of(seen)
     check_exports(cluster, seen)
     assert bills(cluster) == owed(seen["requests"])
 

@@ -109,7 +109,7 @@ def test_three_servers_folders_become_a_log_in_etcd(only_copy, servers, cluster,
     try:
         written.start(cluster, "--store", memory.store)
         written.wait_until_sound(cluster)
-        assert cluster.json("history") == seen["history"]
+        assert cluster.json("history") == written.history_of(seen)
         check_exports(cluster, seen)
         assert [path.name for path in cluster.folder.glob("loader-*/patroni*")] == [
             "patroni.converted"
