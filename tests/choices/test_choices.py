@@ -76,6 +76,7 @@ def test_losses_replays_and_a_full_cache_change_neither_the_answer_nor_the_bill(
             random.choice([ring.break_link, ring.lose_sessions])() if ring.head.epoch else None
         while not call.events:
             ring.run(0.01)
+        ring.lose_sessions()  # So one loss comes in mid-answer, whatever the schedule.
     ring.run_dry()
     assert any(each.generated for each in ring.opens)
     assert call.answer["choices"] == ring.expected(body)["choices"]
