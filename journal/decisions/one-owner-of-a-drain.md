@@ -33,7 +33,7 @@ Several contradicted each other or a passing fault test, so no rule could mend t
 |---|---|
 | A swap round a lost head waited for a lost gateway | Mended |
 | An overlap with no room cut the streams of a crashed agent | Mended. The model may be down for up to 60 s instead |
-| A stream that was cut over 5 s ago got 410 | Mended. `load` returns up to 25 s later, unless a ring needs the room |
+| A stream that was cut over 5 s ago got 410 | Still open. Waiting 30 s mended it, but a head cannot tell a cut from a client that pressed stop. Half the loads of a fault test then took 31 s in place of 4, and it timed out, so the wait is 5 s again. Waiting longer only for clients that send `Ringserve-Copy` was not tried |
 | A load round a hung host waited `hung_s` for its memory | Mended. The dead ring drains after 10 s |
 | A returned host stood by for too few rings, or for one too many | Both mended, by deriving the lists |
 | A swap waits for a crashed agent's streams | A stated limit. It is the opposite of the second row |

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.head import holding
-from ringserve.protocol.sessions import HOLD_S, Cancel, Ended, Held, Resume, tokens_of
+from ringserve.protocol.sessions import CUT_S, HOLD_S, Cancel, Ended, Held, Resume, tokens_of
 from tests.head.ring import RING, Pipeline
 
 OTHER_GATEWAY, NEW_ID = 1, 10**6
@@ -123,7 +123,7 @@ def test_a_lingering_ring_stays_open_for_a_stream_that_may_return(lost, transcri
         ring.head.gateway_left(0)
     has_ids, was_held = transcript is not None, lost == "gateway" and transcript is not None
     waits = was_held or (lingers and (has_ids or lost == "gateway"))
-    for seconds in 1, HOLD_S - 2:
+    for seconds in 1, (HOLD_S if lost == "gateway" else CUT_S) - 2:
         ring.run(seconds)
         assert ring.head.drained == ring.head.closing.closed == (not waits)
     ring.run(HOLD_S if was_held else 2)

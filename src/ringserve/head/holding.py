@@ -19,6 +19,7 @@ from ringserve.backends.answer import Finish
 from ringserve.head.session import Whole
 from ringserve.head.states import State
 from ringserve.protocol.sessions import (
+    CUT_S,
     HOLD_S,
     MAX_TRANSCRIPT_BYTES,
     Tokens,
@@ -72,7 +73,8 @@ class Holding:
         """For each gateway that may not have had an answer's end: `now` then, and its `until`."""
         self._readers: dict[int, _Reader] = {}
         self._allowance = float(SENT_BYTES_PER_S)
-        self._since_cut_s = math.inf
+        self._awaited_s = 0.0
+        """For how much longer a stream that is not held may come back."""
 
     @property
     def is_needed(self) -> bool:
@@ -81,7 +83,7 @@ class Holding:
 
     @property
     def was_cut(self) -> bool:
-        return self._since_cut_s < HOLD_S or any(map(_is_cut, self._running.values()))
+        return self._awaited_s > 0 or any(map(_is_cut, self._running.values()))
 
     def follow(self, session: Whole) -> None:
         asked = session.request
@@ -128,7 +130,7 @@ class Holding:
         """Take a session that has lost its gateway, if its client can have an event's id."""
         stream = self._running.get(session.id)
         if stream is None or not stream.transcript:
-            self._since_cut_s = 0  # Its gateway may only be cut off, and will then replay it.
+            self._awaited_s = HOLD_S  # Its gateway may only be cut off, and will then replay it.
             return False
         stream.until = served_s + HOLD_S
         return True
@@ -155,10 +157,10 @@ class Holding:
             self._forget(self._finished.popleft())
         self._unconfirmed = {g: at for g, at in self._unconfirmed.items() if at[1] >= served_s}
         self._readers = {g: r for g, r in self._readers.items() if served_s < r.heard_s + stall_s}
-        self._since_cut_s += passed_s
+        self._awaited_s -= passed_s
         for session, stream in list(self._running.items()):
             if _is_cut(stream):
-                self._since_cut_s = 0
+                self._awaited_s = max(self._awaited_s, CUT_S)
             if stream.until < served_s or _is_closed(stream):
                 self._drop(session)
         abandoned, self._abandoned = self._abandoned, []

@@ -21,6 +21,9 @@ RETURN_S = 2.0
 """After a ring's recovery, its streams are back from their gateways within this long."""
 HOLD_S = 30.0
 """A stream can be resumed for this long after it was cut, or after its last token."""
+CUT_S = 5.0
+"""A stream whose connection closed may come back, so a drain beside a successor waits this long.
+Most such clients have left for good, and the load waits too."""
 DRAIN_S = 270.0
 """A draining ring takes later turns and resends for at most this long. With the time to place a
 ring, a reload then takes at most 5 minutes."""
