@@ -58,6 +58,9 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [One link for each pair of hosts, with decode first](decisions/links.md) | 2027-01-06 | `host` | In part: [sick hosts](decisions/sick-hosts.md) replaced the sender's watchdog |
 | [Quick hops](decisions/quick-hops.md) | 2027-01-08 | `host` | Stands |
 | [A native step](decisions/native-step.md) | 2027-01-08 | `host` | Stands |
+| [The control API](decisions/control-api.md) | 2027-01-10 | `client` | Stands |
+| [Deltas between checkpoints](decisions/deltas.md) | 2027-01-10 | `weights` | Stands |
+| [Quick reloads of a real model](decisions/quick-reloads.md) | 2027-01-10 | `weights` | Unfinished |
 | [A cheaper hop, and why it is not native](decisions/native-hop.md) | 2027-01-10 | `host` | Stands |
 | [Checking memory in the pass that reads it](decisions/checks-in-the-pass.md) | 2027-01-08 | `host` | Stands |
 | [Sealed rows](decisions/sealed-rows.md) | 2027-01-05 | `host` | In part: [links](decisions/links.md) replaced its keys and framing |
