@@ -20,7 +20,8 @@ The scripts here share `rig.py`. Each makes a folder `run-NAME` where it is run,
 | `tests/record`, `storm` | 1,115 requests through 30 faults, of which 28 resumed with a copy | No promise was broken. Its comparison with `transformers` failed: see below |
 | `test_record.py`, on one saturated core | 4,395 requests, with clients that now keep copies | The answers and 2,424 bills were right. **The test failed** on a stale `stage_slow`, and was not run again |
 
-It did not try deltas from a bucket, a GPU, PostgreSQL, the control API over HTTPS, or a rollback to a generation of 0.11.0.
+It did not try deltas from a bucket, a GPU, PostgreSQL or the control API over HTTPS.
+It later ran `rollback 1` on the folder of 0.11.0, which gave the old answers.
 `control.py` and `upgrade.py` also print `BROKEN` for documented behaviour, such as the `unload` of an unknown generation.
 
 ## Finds
@@ -49,16 +50,17 @@ The record's model with experts is saved in BF16, so it now computed in BF16, an
 
 Doubtful changes were judged by running the old scene on the new code. The rigs `tests/head/ring.py` and
 `tests/schedule/model_ring.py` were not read, and the deleted tests of gateways were judged by their names.
+[A second reading](second-reading.md) covers `model_ring.py` and the later changes.
 
 | Change | Verdict |
 |---|---|
 | `05111f9d` pairs the loader's old disk with an empty copy only if the loader is no holder | **Sound.** Its seed destroyed two holders, and within 6 s put the loader's disk back and emptied the third. That is every copy, where the promise is for one. The loader waited for an operator. Each fault alone still strikes small clusters |
 | `b0f13196` and `d78a9859` move the xfail of reused numbers to `test_marks.py` | As strict. The scene now tells the core of the cold start. A test on real etcd plays it with no such help, and another puts folders back under running members |
 | The simulator runs the handover, pauses and copies, audits more reviews, and has two more ambushes | Stricter |
-| `test_a_weaker_rule_is_caught` stopped catching a loader that confirms from its own disk | Only one of its 30 seeds had caught that in 0.11.0, and new timing lost it, with or without `05111f9d`. The aim `holders` has a new fault for it. Four of the same seeds now catch it, and 40 pass with the real rule. Nobody else has checked this change |
+| `test_a_weaker_rule_is_caught` stopped catching a loader that confirms from its own disk | Only one of its 30 seeds had caught that in 0.11.0, and new timing lost it, with or without `05111f9d`. The aim `holders` has a new fault for it. Four of the same seeds now catch it, and 40 pass with the real rule. [The second reading](second-reading.md) confirms the change |
 | The checker lets a returned host stand by for rings that share a standby, and a superseded load is not complete | Looser by just the changelog's new rules |
 | `27efd912` deletes the tests of waiting for a gateway that was busy | Their mechanism has gone. `drains.py` plays their scenes under `overlap`. A swap no longer waits, as the changelog says |
-| Five xfails of drains and two of standbys | Six pass with the same scene. The seventh, a takeover during a swap, became a stated limit with its own test |
+| Five xfails of drains and two of standbys | Five pass with the same scene, and `e0529882` put one back. The seventh, a takeover during a swap, became a stated limit with its own test |
 | The xfail of a long resend in a swap's last drain | Deleted, and **not fixed**. It is a stated limit |
 | `tests/schedule/conftest.py` excused five scenes, and three failed | The head was mended, and the file deleted |
 | `5b23eeba` let urgent prompts stand still for 120 s in place of 5, and replays run at 80% of full speed in place of 85% | Both hid regressions. The head was mended, and the limits are back |
