@@ -14,12 +14,13 @@ pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
 from ringserve.backends.llama.engine import CHOICE
+from ringserve.backends.registry import backend_for
 from ringserve.proof.client import Request
 from ringserve.proof.local import RINGSERVE, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.trial import Trial
 from ringserve.proof.watch import settle
-from tests.backends.models import QWEN3_MOE_FP8, real_model, tiny_model
+from tests.backends.models import QWEN3_MOE, QWEN3_MOE_FP8, real_model, tiny_model
 
 STREAMS = 64
 PATIENT = {"queue_s": 600, "stall_s": 600}
@@ -74,6 +75,35 @@ def test_answers_and_usage_are_exact_through_a_killed_stage_and_a_reload(cluster
         assert after.text != before.text
         verdict = trial.conclude()
     assert not verdict.violations, verdict
+
+
+def test_experts_in_bf16_are_exact_through_a_killed_stage_and_a_killed_host(cluster):
+    model = tiny_model(cluster.root / "tiny", **QWEN3_MOE, torch_dtype="bfloat16")
+    assert "bfloat16" in backend_for(model).pin(model, {}).arithmetic
+    plan = cluster.plan(ring("r", "h1 h2 h3", 3, standby="h4"), model=model, limits=PATIENT)
+    with closing(Trial(cluster, plan)) as trial:
+
+        def ask(seed):
+            body = {"model": "m", "prompt": QUESTIONS[seed % 4].format(seed), "seed": seed}
+            body |= {"max_tokens": 100, "min_tokens": 98, "stream": True}
+            body |= {"stream_options": {"include_usage": True}}
+            return trial.traffic.send(Request(cluster.gateways[0], body))
+
+        for number, strike in enumerate(
+            [
+                lambda: cluster.signal_stage(cluster.stages()[1]),
+                lambda: cluster.kill("h3", whole_host=True),
+            ]
+        ):
+            answers = [ask(seed + STREAMS * number) for seed in range(STREAMS)]
+            wait_for(lambda: trial.traffic.streaming() >= 4, "answers to be under way")
+            strike()
+            assert {answer.result().outcome for answer in answers} == {"complete"}
+        cluster.restart("h3")
+        assert any(stage["repeated_rows"] for stage in cluster.json("usage")["stages"])
+        verdict = trial.conclude()
+    assert not verdict.violations, verdict
+    assert verdict.word(1) == "held"
 
 
 def test_the_seed_that_a_request_is_given_repeats_its_answer_in_the_reference(cluster):
