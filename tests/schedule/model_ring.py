@@ -157,6 +157,7 @@ class ModelRing:
         self._prefill, self._prefill_ends = defaultdict(deque), {}
         self._pauses, self._paused = {}, {}
         self._turns, self._unfinished = {}, {}
+        self._spans = {}
         self._spilled = defaultdict(lambda: np.zeros(shape.limits.tier_blocks, bool))
         ends = list(itertools.accumulate(shape.layers))
         stages = tuple(
@@ -434,6 +435,7 @@ class ModelRing:
         start = self._awake(host, max(seen_at, max([free[stage], *waits]) + flag_s))
         assert start >= free[order.index], "two generations ran at once"
         end = free[stage] = free[order.index] = self._awake(host, start + sum(layers_s))
+        self._occupy(order, start, end)
         if 0 < order.notice_s < sum(layers_s):
             at = start + order.notice_s + self._wake_s()
             self._call_at(at, stage, host, "stage_said", *stage, NearlyDone(self._flag(end)))
@@ -441,6 +443,14 @@ class ModelRing:
         self._call_at(end + self._wake_s(), stage, host, "stage_said", *stage, done)
         if turn and turn.layers_s:
             self._forecast_end(turn)
+
+    def _occupy(self, order, start, end):
+        """A background step's layers are counted late, so spans may come in any order."""
+        spans = self._spans.setdefault(order.index, deque(maxlen=32))
+        for ring, began, ended in spans:
+            is_apart = min(end, ended) - max(start, began) < 1e-9
+            assert ring == order.ring or is_apart, "two generations ran at once"
+        spans.append((order.ring, start, end))
 
     def _run_layers(self, turn, until, due_at=0):
         """Those that begin before `until`, or fit before `due_at`. The last answers the step."""
@@ -450,6 +460,7 @@ class ModelRing:
             if start >= until and start + (LAYER_SHARE * layer_s if turn.has_run else 1) > due_at:
                 return
             end = self._awake(turn.host, start + turn.layers_s.pop(0))
+            self._occupy(turn.order, start, end)
             turn.free[stage] = turn.free[stage[1]] = turn.ran_at = end
             turn.done = msgspec.structs.replace(turn.done, seconds=turn.done.seconds + end - start)
             turn.has_run = True
