@@ -110,3 +110,10 @@ def test_replays_go_to_the_rings_with_the_fewest_and_not_to_a_sick_one():
     rig.report(1, "r3", **BUSY, wait_s=0.5, strain=1)
     stall(rig, "r0", 0.5)
     assert {opened.ring.ring for opened in rig.opens[len(streams) :]} == {"r3"}
+
+
+def test_a_head_that_falls_silent_before_it_has_reported_its_first_streams_is_left():
+    rig, [(_, first)] = cell()
+    rig.report(1, first.ring.ring, running=0)
+    stall(rig, first.ring.ring, 0.75, "head")
+    assert is_left(rig, first.ring.ring)

@@ -26,7 +26,7 @@ from ringserve.gateway.requests import Arrival
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.saturation import Saturation
-from ringserve.gateway.silences import Silences
+from ringserve.gateway.silences import REPORT_S, Silences
 from ringserve.gateway.states import HAS_FOUND_RING
 from ringserve.gateway.tally import Tally
 from ringserve.gateway.trials import Trials
@@ -360,8 +360,8 @@ class Gateway:
         silent_s = now - self._heard_at[view.head]
         if view.sessions and silent_s > min(view.lease_s / 2, SILENT_S):
             return True
-        is_busy = view.sessions and view.report.running
-        if is_busy and self._silences.is_left(now, view, silent_s - max(0, late_s)):
+        excused_s = max(0, late_s) + (0 if view.report.running else REPORT_S)
+        if view.sessions and self._silences.is_left(now, view, silent_s - excused_s):
             return True
         return now - view.heard_at > min(view.lease_s, SILENT_S)
 
