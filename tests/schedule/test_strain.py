@@ -27,3 +27,21 @@ def test_a_head_reports_how_long_its_heartbeats_have_been_missing():
     assert 0.75 <= ring.report(1).unanswered_s <= 1 and ring.report(1).healthy
     ring.run(0.3)
     assert not ring.report(1).unanswered_s
+
+
+def test_a_stage_whose_opening_probes_met_stalls_is_cleared_on_an_idle_ring():
+    class Stalled(ModelRing):
+        stalls_left = 2
+
+        def _work(self, order):
+            done, seconds = super()._work(order)
+            if order.index == 2 and order.buffers[0].batch.rows > 1 and self.stalls_left:
+                self.stalls_left -= 1
+                seconds += 0.1
+            return done, seconds
+
+    ring, slow = Stalled(Shape()), []
+    for _ in range(60):
+        ring.run(1)
+        slow.append(ring.report(1).slow_stages)
+    assert slow[0] == (2,) and not any(slow[10:])

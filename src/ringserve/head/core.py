@@ -91,6 +91,8 @@ class Head:
         self._returned_tables: list[bytes] = []
         self._quiet_s = 0.0
         """Served time since a batch was last seen to move."""
+        self._seemed_slow = False
+        """Some stage has, since the ring last had a session."""
         self._grace_s = 0.0
         self._totals = Totals()
 
@@ -351,9 +353,12 @@ class Head:
             self._close_epoch()  # No stage has the batches, and they have not come back.
         elif epoch.serves:
             self._service.tick(served_s, now, in_flight=bool(epoch.in_flight))
-            idle_s = SLOW_PROBE_S if epoch.work.pace.budget.costs.slow_stages else IDLE_PROBE_S
+            is_slow = bool(epoch.work.pace.budget.costs.slow_stages)
+            self._seemed_slow = is_slow or (self._seemed_slow and self._service.is_empty)
+            idle_s = SLOW_PROBE_S if is_slow else IDLE_PROBE_S
             if self._quiet_s > idle_s and not epoch.in_flight and not epoch.probes:
-                epoch.probes.append(1)
+                # A stage is judged by its time for many rows, which a probe of one cannot correct.
+                epoch.probes.append(PROBE_ROWS if self._seemed_slow else 1)
 
     # Sessions
 
