@@ -43,7 +43,7 @@ LEAST_ERROR = 0.04
 """A knee that forecasts this well, as a share of the noise, stays while only steps below it run."""
 HANDOVER_GAIN = 0.03
 HANDOVER_STEP_S = 0.0005
-LEARN_EVERY_S = 0.025
+LEARN_EVERY_S = 0.1
 """Of running time. Learning from every brief step would slow their agent."""
 TINY = 1e-60
 _DRIFT = SPEED_DRIFT**2 + TERM_DRIFT**2 * np.eye(5)
