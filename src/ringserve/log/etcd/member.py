@@ -161,9 +161,10 @@ class Member:
             "ETCD_INITIAL_CLUSTER_TOKEN": new_store,
             "PATH": os.environ.get("PATH", os.defpath),
         }
-        self._permit = Permit(secrets.token_hex(8), 0)
         self.watch(anew=True)
         self._etcd = subprocess.Popen(self._argv, env=settings, pass_fds=[self._lock])
+        # Only now, or `start_warm` could take the new permit and still find no etcd running.
+        self._permit = Permit(secrets.token_hex(8), 0)
 
     def answer(self, path: str, body: bytes) -> object:
         """A request from the process that conducts a cold start."""
