@@ -55,7 +55,7 @@ No answer was wrong. That run had the first fault below, which shows as its 1,01
 
 **An open doubt.** Two more real runs, in slowed time and both disturbed by other work, had long gaps: a median of 183 ms on one ring at under half load,
 where `c4cf386d` had 153, and 237 ms on 32 rings at 3,200. The first is partly by design: decode takes over a quarter of the ring (`EASY_DECODE`) only to meet its
-target, so streams hold little slack. Repeat them on an idle machine before trusting any figure here.
+target, so streams hold little slack. Repeat them on an idle machine before trusting any figure here. [One ring has since been measured](../measurements/ring-0.12.0.md) on one.
 
 ## What each part gives
 
