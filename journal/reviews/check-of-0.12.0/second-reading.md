@@ -53,3 +53,8 @@ whose SmolLM2 is pinned in BF16. It is skipped where that model is missing. `tes
 The tiny models of the other fault tests compute in float32. With BF16 forced on `test_pauses.py`, `test_damage.py` and
 `tests/tier/test_checks.py`, 88 cases passed and one failed. That one damages the cache after a layer's third operation, and BF16
 stores its rows in the fourth. With the damage after the fourth, all 168 flipped bits were noticed.
+
+## Since this reading
+
+A cluster test now runs experts in BF16 through a killed stage and a killed host, and `model_ring.py` asserts that no two
+generations' layers overlap. The aim `streams` and `test_pauses.py` are as described above.
