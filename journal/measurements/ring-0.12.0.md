@@ -105,4 +105,4 @@ prefill leaves. A fixed fifth of prefill's room was tried, and lost two points o
 ## Not measured
 
 A whole reload and its length, a reload on quiet hosts, the highest steady load, slower links and more than one ring. These runs neither confirm nor
-clear the gap of 237 ms on 32 rings. Since `505a7000`, agents learn a stage's cost four times as often (`46447af1`), which may cost some CPU time.
+clear the gap of 237 ms on 32 rings.
