@@ -148,12 +148,12 @@ class Lead:
         self._peers.doubt(peer, self.outline)
         extent, outline = peer.extent, peer.outline
         assert outline
-        if extent.promised > self.term:
-            raise DeposedError(f"{peer.name} has promised a later term")
         is_newer = extent.is_whole and outline.own[-1].era > self._last.era
         if is_newer or self.outline.lacks(extent.witness):
             self._peers.knew_better = {peer.name}
             raise DeposedError(f"{peer.name} knows a later log")
+        if extent.promised > self.term:
+            raise DeposedError(f"{peer.name} has promised a later term")
         is_alien = not self.outline.has(extent.witness)
         shared = 0 if is_alien else self.outline.shared_with(outline)
         heard_in = self.begin_proof() if peer.name in self._fed() else 0
