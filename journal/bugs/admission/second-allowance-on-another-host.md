@@ -13,3 +13,5 @@ heads report of other gateways'.
 **Test.** `test_a_canary_gives_a_tenant_no_second_allowance`, through two gateways.
 
 **Cost.** Another gateway's sessions count one report late, both as they start and as they end.
+
+**Since 0.13.0** this is a stated limit, and the fix and its tests have gone: see journal/decisions/smaller-serving-path.md.

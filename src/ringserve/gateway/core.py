@@ -54,12 +54,10 @@ from ringserve.protocol.sessions import (
     Cancel,
     Confirm,
     Ended,
-    Freed,
     HeadToGateway,
     Held,
     Progress,
     Reading,
-    Recount,
     RingReport,
     Tokens,
     Wrote,
@@ -207,10 +205,6 @@ class Gateway:
                 self._send_status(now, only_news=True)
         elif isinstance(message, RingReport):
             self._hear_report(now, view, message)
-        elif isinstance(message, Freed):
-            view.report = replace(view.report, tenants=view.report.tenants | message.tenants)
-        elif isinstance(message, Recount):
-            self.answers.recounted(now, message)
         elif isinstance(message, Held):
             self.answers.tokens(now, message.as_tokens())
         elif isinstance(message, Ended):
@@ -307,7 +301,6 @@ class Gateway:
             if view.healthy and self._is_silent(now, view, late_s):
                 self._break(now, view, lost=False)
         self._admit_early(now)
-        self.answers.recounted(now)
         self.placer.place_waiting(now)
         if now - self._swept_at >= SWEEP_S:
             self._swept_at = now

@@ -9,7 +9,6 @@
 import math
 from random import Random
 
-from ringserve.gateway.allowances import held_elsewhere
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import Prompt, check_size, prepare
 from ringserve.gateway.backlog import Backlog
@@ -238,7 +237,6 @@ class Placer:
         ring.unreported_rows += request.rows
         ring.unreported_sessions += 1
         known = self._rings.assignment
-        request.elsewhere = held_elsewhere(self._rings, ring, request.arrival)
         message = opening(now, request, draft, known.sequence if known and not ring.leaving else 0)
         self._out.append(ToHead(ring.head, message))
         self.pacing.count(ring.head, message)

@@ -22,7 +22,7 @@ from ringserve.gateway.rings import Generation, RingView
 from ringserve.gateway.states import HAS_FOUND_RING, State
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId, written_name
-from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Holdings, Open, Share, Tokens
+from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Open, Share, Tokens
 from ringserve.protocol.usage import CLOSE_S, Delivery, Result, Sending
 
 
@@ -170,8 +170,6 @@ class Request:
     attempts: int = 0
     """The sessions that it has had, less those that a head refused."""
     refusals: int = 0
-    elsewhere: Holdings = field(default_factory=Holdings)
-    """What its last head was told that its tenant holds under other heads."""
     offered_at: float = 0
     """When a head was first asked to take it, since it last lost a session."""
     resumed: bool = False
@@ -389,7 +387,6 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
         resumed=request.resumed,
         waited_s=max(0, now - request.token_at),
         began=began,
-        elsewhere=request.elsewhere,
         age_s=max(0, began - request.born_at(draft.generation.load)) + CLOSE_S,
         in_service_at=in_service_at,
         transcript=transcript if request.arrival.ask.event_ids and is_whole else None,

@@ -16,7 +16,6 @@ from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.waiting import TenantQueue
 from ringserve.head.work import Work
 from ringserve.protocol.plan.schema import Limits
-from ringserve.protocol.sessions import Holdings
 from ringserve.rows import MAX_BATCH_ROWS, MAX_SESSIONS
 
 MARGIN = 0.1
@@ -158,7 +157,7 @@ class Admission:
 
     def _has_seat(self, session: Session, limits: Limits) -> bool:
         tenant, tenants = session.tenant, self._work.tenants
-        held: list[Tenant | Holdings] = [*tenants.on_ring(tenant.name), session.request.elsewhere]
+        held = tenants.on_ring(tenant.name)
         if 0 < tenant.share.sessions < sum(each.sessions for each in held) + session.seats:
             return False
         tokens, choices = sum(each.tokens for each in held), session.request.choices

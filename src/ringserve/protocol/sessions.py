@@ -60,19 +60,6 @@ class Share(Struct, frozen=True, array_like=True):
         return bool(self.sessions or self.cache_rows)
 
 
-class Holdings(Struct, frozen=True, array_like=True):
-    """What counts against those limits."""
-
-    sessions: Annotated[int, Meta(ge=0)] = 0
-    tokens: Annotated[int, Meta(ge=0)] = 0
-
-    def __add__(self, other: "Holdings") -> "Holdings":
-        return Holdings(self.sessions + other.sessions, self.tokens + other.tokens)
-
-    def __sub__(self, other: "Holdings") -> "Holdings":
-        return Holdings(self.sessions - other.sessions, self.tokens - other.tokens)
-
-
 class Open(Struct, frozen=True, tag=True):
     """Start one attempt at a request. A replay continues after `generated` tokens."""
 
@@ -110,8 +97,6 @@ class Open(Struct, frozen=True, tag=True):
     """With these, `tokens` begins with all the prompts, and what is `generated` are entries."""
     made: tuple[Made, ...] = ()
     """By choice."""
-    elsewhere: Holdings = Holdings()
-    """The tenant's, under this ring's heads on other hosts."""
     age_s: float = 0
     """No sending of the request has run a row longer ago than this."""
     later_turn: bool = False
@@ -307,8 +292,6 @@ class RingReport(Struct, frozen=True, tag=True):
     """How long it has served in its present drain or rest, for a gateway that starts meanwhile."""
     handed_over: bool = False
     """The ring has moved, and this head only finishes the sessions that it has."""
-    tenants: dict[str, Holdings] = {}
-    """For one gateway: what each tenant that has limits holds through the other gateways."""
     strain: float = 0
     """How near the ring is to missing a target for latency, which it does at 1. Gateways route by
     this. It rises with each missed deadline and falls slowly, so a sick ring stays avoided."""
@@ -318,23 +301,5 @@ class RingReport(Struct, frozen=True, tag=True):
     """The cache of the running sessions, which other rings would have to read to replay them."""
 
 
-class Freed(Struct, frozen=True, tag=True):
-    """Sessions of the last report have ended. It leaves before their last tokens do."""
-
-    ring: RingId
-    tenants: dict[str, Holdings]
-    """The entries of `RingReport.tenants` that change."""
-
-
-class Recount(Struct, frozen=True, tag=True):
-    """A head sends it back, so the gateway knows that every earlier `Freed` has come."""
-
-    ring: RingId
-    session: int
-    """One that another head has refused."""
-
-
-GatewayToHead = Open | Resume | Cancel | Confirm | Recount | Wrote | Refused
-HeadToGateway = (
-    Tokens | Reading | Held | Ended | Progress | RingReport | Freed | Recount | Wrote | Refused
-)
+GatewayToHead = Open | Resume | Cancel | Confirm | Wrote | Refused
+HeadToGateway = Tokens | Reading | Held | Ended | Progress | RingReport | Wrote | Refused

@@ -20,7 +20,6 @@ from msgspec.structs import replace
 
 from ringserve.head.core import Head
 from ringserve.host.agent import instructions as do
-from ringserve.host.agent.allowances import Allowances
 from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.hosted import Host, HostedRing
 from ringserve.host.agent.link import Links
@@ -47,17 +46,7 @@ from ringserve.protocol.fence import Notice, Refused, RingId, admits
 from ringserve.protocol.health import Intake, Pulse
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, Returned, RingMessage
-from ringserve.protocol.sessions import (
-    Cancel,
-    Confirm,
-    Ended,
-    Freed,
-    GatewayToHead,
-    Open,
-    Recount,
-    Resume,
-    Wrote,
-)
+from ringserve.protocol.sessions import Cancel, Confirm, Ended, GatewayToHead, Open, Resume, Wrote
 from ringserve.protocol.tier import Transfer
 
 TICK_S = 0.25
@@ -526,8 +515,6 @@ class AgentCore:
             case Confirm():
                 pipeline.member.confirm(message.asked_at, now)
                 head.confirmed(gateway, now if message.is_last else message.asked_at)
-            case Recount():
-                head.out.append((gateway, message))
             case Wrote():
                 pipeline.member.written.add(message)
                 if message.at_once:
@@ -562,10 +549,7 @@ class AgentCore:
         if changed or report:
             member.health = health
             news = replace(head.announce(leased, now), gateways=len(self._gateways))
-            member.allowances = Allowances(head.work.sessions if head.work else {})
-            for gateway in self._gateways:
-                tenants = member.allowances.through_others(gateway)
-                self.out.append(do.ToGateway(gateway, replace(news, tenants=tenants)))
+            self.out += (do.ToGateway(gateway, news) for gateway in self._gateways)
         if changed:
             self.send_status(now)
         self._drain_head(member, head, now)
@@ -577,11 +561,6 @@ class AgentCore:
         if head.notes:
             self.out += (do.Log(member.id, note) for note in head.notes)
             head.notes.clear()
-        sessions = head.work.sessions if head.work else {}
-        if freed := member.allowances.drop_ended(sessions.keys()):
-            for gateway in self._gateways:
-                if tenants := member.allowances.through_others(gateway, freed):
-                    self.out.append(do.ToGateway(gateway, Freed(member.id, tenants)))
         linked = self._gateways  # A held session's gateway is not.
         if messages := head.take_messages(len(linked), now):
             self.out += (do.ToGateway(to, message) for to, message in messages if to in linked)

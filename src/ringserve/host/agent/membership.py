@@ -18,7 +18,6 @@ from msgspec.structs import replace
 
 from ringserve.head import survey
 from ringserve.head.core import Head
-from ringserve.host.agent.allowances import Allowances
 from ringserve.host.agent.instructions import Instruction, ToPeer
 from ringserve.host.agent.lease import Lease
 from ringserve.host.agent.written import Written
@@ -74,7 +73,6 @@ class Membership:
         self.id = load.ring_id(ring.name)
         self._model = load.plan.name
         self.written = Written(self.id)
-        self.allowances = Allowances({})
         self.ring = ring
         self.lease = Lease()
         self.head = (
