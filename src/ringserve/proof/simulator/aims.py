@@ -52,15 +52,14 @@ AIMS = {
     "fetches": Aim(("load whose loaders die",), 3),
     "rollbacks": Aim(("load", "rollback"), 3, 2),
     "amendments": Aim(("amend",)),
-    "streams": Aim(
-        ("ambush of a gateway", "ambush of a stage", "ambush of a ring", "ambush of both"),
-        requests_per_s=2,
-        mix=replace(MIX, answer=20),
-    ),
+    "streams": Aim(("ambush of a gateway", "ambush of a stage"), requests_per_s=2),
     "replays": Aim(("kill of an agent",), 3, 2, mix=replace(MIX, several=0.8)),
     "moves": Aim(("ambush of a move",)),
     "racks": Aim(("lost rack", "hung rack"), 8, has_spares=True),
     "takeovers": Aim(("second fault in a takeover", "site's power lost"), 8, has_spares=True),
+    "silent rings": Aim(
+        ("ambush of a ring", "ambush of both"), requests_per_s=2, mix=replace(MIX, answer=20)
+    ),
 }
 
 
