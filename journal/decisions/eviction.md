@@ -1,5 +1,7 @@
 # Evicting by what will be used
 
+**Since 0.13.0** both tiers evict the least recently used prefix again: see [smaller-serving-path.md](smaller-serving-path.md).
+
 ## The problem
 
 The cache evicted the least recently used block. Conversations that return in turn, and do not all fit, then each lose their prefix just

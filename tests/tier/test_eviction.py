@@ -1,4 +1,4 @@
-"""Both tiers keep the prefixes that will be used, and a long one costs the head little."""
+"""Both tiers evict the least recently used prefix, and a long one costs the head little."""
 
 from array import array
 from random import Random
@@ -33,11 +33,10 @@ class Caches:
         work.rows_returned(session, len(tokens))
         return session
 
-    def turn(self, tokens, pause_s=1):
+    def turn(self, tokens):
         """Return how many of the tokens were cached."""
         self.work.close(session := self.begin(tokens))
         self._transfer()
-        self.work.cache.reuse.now += pause_s
         return session.cached
 
     def _transfer(self):
@@ -45,40 +44,28 @@ class Caches:
             self.work.transferred(transfer)
 
 
-@pytest.fixture(params=[(6400, 0), (400, 6400)], ids=["device", "host"])
-def caches(request):
-    """Room for 40 prompts of 160 tokens."""
-    return Caches(*request.param)
+@pytest.mark.parametrize("rows", [(496, 0), (176, 480)], ids=["device", "host"])
+def test_the_least_recently_used_prefix_goes_first(rows):
+    caches = Caches(*rows)
+    first, second, third, fourth = (caches.text(160) for _ in range(4))
+    for prompt in (first, second, third, first, fourth):
+        caches.turn(prompt)
+    assert [caches.turn(prompt) for prompt in (fourth, first, third, second)] == [160, 160, 160, 0]
 
 
-def test_conversations_that_return_in_turn_are_not_each_evicted_just_before(caches):
-    prompts = [caches.text(160) for _ in range(60)]
-    hits = [caches.turn(prompt) == 160 for prompt in prompts * 10]
-    assert sum(hits[-120:]) > 50  # The least recently used would leave none.
+def test_a_conversation_leaves_the_host_tier_whole_before_a_later_one_loses_a_block():
+    caches = Caches(1616, 3200)
+    old, later = caches.text(1600), caches.text(1600)
+    for rows in range(160, 1601, 160):
+        caches.turn(old[:rows])
+    for prompt in (later, caches.text(1600)):
+        caches.turn(prompt)
+    assert [caches.turn(prompt) for prompt in (later, old)] == [1600, 0]
 
 
-def test_prompts_that_never_return_do_not_push_out_conversations(caches):
-    prompts = [caches.text(160) for _ in range(20)]
-    hits = []
-    for _ in range(400):
-        hits.append(caches.turn(caches.random.choice(prompts)) == 160)
-        for _ in range(5):
-            caches.turn(caches.text(160))
-    assert sum(hits[-200:]) > 150  # The least recently used would leave 60.
-
-
-def test_with_nothing_learnt_the_longest_idle_goes_first():
-    caches = Caches(496)
-    prompts = [caches.text(160) for _ in range(4)]
-    for prompt in prompts:
-        caches.turn(prompt, pause_s=30)
-    assert [caches.turn(prompt) for prompt in prompts[::-1]] == [160, 160, 160, 0]
-
-
-def test_any_order_of_eviction_leaves_only_whole_prefixes():
+def test_eviction_leaves_only_whole_prefixes():
     caches = Caches(60 * BLOCK_ROWS)
     work, random, running, contents = caches.work, caches.random, [], {}
-    work.cache.reuse.worth = lambda turn: random.random()
     for _ in range(2000):
         path = random.choices([0, 0, 1], k=random.randrange(12))
         session = caches.begin(array("I", [each for each in path for _ in range(BLOCK_ROWS)]))

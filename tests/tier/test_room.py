@@ -3,7 +3,6 @@
 from hashlib import blake2b
 from random import Random
 
-from ringserve.head.reuse import Reuse, Turn
 from ringserve.head.tier import index as indexes
 from ringserve.head.tier.index import Index
 from ringserve.host.memory.tiers import COUNTED_BYTES, Holding, HostMemory, grant, held_bytes
@@ -49,16 +48,16 @@ def sequence(name):
 
 
 def index_of(quota):
-    index = Index(Reuse())
+    index = Index()
     index.quota = quota
     return index
 
 
 def test_a_flood_leaves_another_tenant_half_of_its_even_share():
     index = index_of(4000)
-    index.extend(sequence("quiet"), 3000, 1, Turn(-1000))
+    index.extend(sequence("quiet"), 3000, 1)
     for number in range(500):
-        index.extend(sequence(number), 50, 2, Turn(number - 500))
+        index.extend(sequence(number), 50, 2)
     assert index.length(sequence("quiet"), 3000) == 1000
     assert index.by_tenant[2] == 3000
 
@@ -67,7 +66,7 @@ def test_short_prompts_do_not_grow_the_index_without_end(monkeypatch):
     monkeypatch.setattr(indexes, "MAX_RUNS", 100)
     index = index_of(4000)
     for number in range(500):
-        index.extend(sequence(number), 1, number, Turn(0))
+        index.extend(sequence(number), 1, number)
     assert index.blocks == 100
     assert index.length(sequence(499), 1)
 
@@ -84,10 +83,10 @@ def test_an_index_gives_each_block_the_place_that_it_was_last_spilled_to():
                 index.quota = random.randrange(80)
                 contents |= dict.fromkeys(index.shrink(20))
             case _:
-                if run := index.extend(digests, len(path), path[0] == "a", Turn(0)):
+                if run := index.extend(digests, len(path), path[0] == "a"):
                     spilled = map(digests, range(run.start, run.end))
                     contents.update(zip(run.places, spilled, strict=True))
         start, end = random.randrange(len(path)), index.length(digests, len(path))
-        found = [contents[place] for place in index.places(digests, start, len(path), Turn(0))]
+        found = [contents[place] for place in index.places(digests, start, len(path))]
         assert found == list(map(digests, range(start, end)))
         index.check_invariants()

@@ -6,8 +6,8 @@
   nothing.
 - Two sessions may compute one prefix at once. Stages link each block to the one before it, so both
   copies are kept, under one digest. Otherwise all that follows the second copy could not be found.
-- Whoever uses a block uses its parent too, and only a block with no child is evicted. So no block
-  outlives its parent. `reuse` says which idle prefix goes first.
+- The least recently used block is evicted first. Whoever uses a block uses its parent too, so a
+  parent becomes idle no sooner than its children, and no block outlives its parent.
 
 Blocks have entries in arrays, and no objects of their own, since the garbage collector would stop
 every stream while it walked a hundred thousand of those.
@@ -15,7 +15,7 @@ every stream while it walked a hundred thousand of those.
 
 from array import array
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
@@ -24,7 +24,6 @@ import numpy as np
 
 from ringserve.head import survey
 from ringserve.head.pool import Numbers, Pool
-from ringserve.head.reuse import Leaves, Reuse, Turn
 from ringserve.head.session import Session
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for
 
@@ -33,10 +32,7 @@ from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for
 class _Idle:
     """Consecutive blocks of one sequence that have no user."""
 
-    first: int
-    last: int
-    count: int
-    turn: Turn
+    blocks: "array[int]"
     second: int
     """When they lost their last user."""
 
@@ -51,25 +47,24 @@ class KvCache:
         """How many blocks have ever been given out for new rows."""
         self.held = 0
         """Blocks that some session uses. All others are free, or can be evicted."""
-        self.reuse = Reuse()
+        self.now = 0.0
+        """The head keeps this up to date, to date the idle blocks."""
         self._keys: dict[int, bytes] = {}
         """Of each block in the prefix cache."""
         self._by_key: dict[bytes, int] = {}
         self._twins: dict[bytes, dict[int, None]] = {}
         """The other blocks with a key, if any. A request that is repeated leaves thousands."""
-        self._parents, self._children, self._users = (
-            np.zeros(blocks, np.int32).data for _ in range(3)
-        )
+        self._parents, self._users = (np.zeros(blocks, np.int32).data for _ in range(2))
         self.writers = np.zeros(blocks, np.uint32).data
         """The `serial` of the session that filled each block. Equal rows may have had several."""
         self.authors = np.zeros(blocks, np.uint64)
         """Unlike a writer, an author outlasts a fetch and a restart. See `rows.AUTHORED_STAMP`."""
+        self._idle: OrderedDict[_Idle, None] = OrderedDict()
+        """The longest idle first."""
         self._idle_from: dict[int, _Idle] = {}
-        self._idle_to: dict[int, _Idle] = {}
-        """By their first blocks, and by their last."""
+        """The same, by their first blocks."""
         self._idle_since: Counter[int] = Counter()
-        self._leaves: Leaves[_Idle] = Leaves(self.reuse)
-        self._victim: _Idle | None = None
+        """How many blocks have been idle since each second."""
         self._serial = 0
         self._found = array("I")
         """The last prefix that was found, until any block is evicted. Crowds ask for the same."""
@@ -87,7 +82,7 @@ class KvCache:
     def idle_within(self, ages_s: Sequence[float]) -> Iterable[int]:
         """How many blocks have been idle for at most each of these times, and then for any."""
         counts = [0] * (len(ages_s) + 1)
-        second = int(self.reuse.now)
+        second = int(self.now)
         for since, count in self._idle_since.items():
             counts[bisect_left(ages_s, second - since)] += count
         return accumulate(counts)
@@ -137,22 +132,17 @@ class KvCache:
         session.serial = self._serial = (self._serial + 1) % 2**32
         session.sent = session.returned = len(prefix) * BLOCK_ROWS
         session.tenant.blocks += len(session.blocks)
-        self.reuse.begin(session.turn)
 
     def _wake(self, prefix: Sequence[int], start: int) -> int:
         """Take a prefix's blocks from the idle ones that begin at `start`. Return how many."""
         assert prefix[start] in self._idle_from, "a block is used without its parent"
         idle = self._idle_from.pop(prefix[start])
-        count, block, first_left = idle.count, idle.last, 0
-        while start + count > len(prefix) or prefix[start + count - 1] != block:
-            count, block, first_left = count - 1, self._parents[block], block
+        pairs = range(min(len(idle.blocks), len(prefix) - start))
+        count = bisect_left(pairs, True, key=lambda at: idle.blocks[at] != prefix[start + at])
+        del idle.blocks[:count]
+        if idle.blocks:
+            self._idle_from[idle.blocks[0]] = idle
         self._no_longer_idle(idle, count)
-        if idle.count:
-            idle.first = first_left
-            self._idle_from[first_left] = idle
-        else:
-            del self._idle_to[idle.last]
-            self._leaves.discard(idle)
         return count
 
     def grow(self, session: Session) -> bool:
@@ -174,7 +164,6 @@ class KvCache:
 
     def _add(self, block: int, key: bytes, parent: int, users: int = 1) -> None:
         self._keys[block], self._parents[block], self._users[block] = key, parent, users
-        self._children[parent] += 1
         if self._by_key.setdefault(key, block) != block:
             self._twins.setdefault(key, {})[block] = None
 
@@ -184,22 +173,17 @@ class KvCache:
         shared, private = session.blocks[:count], session.blocks[count:]
         self.pool.give_back(private.tolist())
         np.asarray(self._users)[np.array(shared, np.intp)] -= 1
-        # A prompt's choices are one turn of its conversation.
-        prompt = [] if session.choice and session.choice.follows else session.prompt_digests
-        self.reuse.end(session.turn, prompt, session.cached // BLOCK_ROWS)
         if unused := shared[self.in_use(shared) :]:
-            self._make_idle(unused, session.turn)
+            self._make_idle(unused)
         self.held -= len(private) + len(unused)
         session.tenant.blocks -= len(session.blocks)
         session.blocks = array("I")
         session.shared_blocks = 0
 
-    def _make_idle(self, blocks: Sequence[int], turn: Turn) -> None:
-        idle = _Idle(blocks[0], blocks[-1], len(blocks), turn, int(self.reuse.now))
-        self._idle_from[idle.first] = self._idle_to[idle.last] = idle
-        self._idle_since[idle.second] += idle.count
-        if not self._children[idle.last]:
-            self._leaves.add(idle)
+    def _make_idle(self, blocks: "array[int]") -> None:
+        idle = self._idle_from[blocks[0]] = _Idle(blocks, int(self.now))
+        self._idle[idle] = None
+        self._idle_since[idle.second] += len(blocks)
 
     def is_among(self, stamps: survey.Stamps) -> bool:
         """Whether a survey has found every block of the prefix cache as this head left it."""
@@ -222,8 +206,8 @@ class KvCache:
         for block, key, parent in zip(blocks.tolist(), keys, parents, strict=True):
             self._add(block, key, parent, 0)
         runs = np.split(blocks, np.flatnonzero(found["parent"] != np.roll(blocks, 1)))[1:]
-        for number, run in enumerate(runs):
-            self._make_idle(run.tolist(), Turn(self.reuse.now - number / len(runs)))
+        for run in reversed(runs):
+            self._make_idle(array("I", run.tolist()))
         return len(blocks)
 
     def _take(self, count: int) -> list[int]:
@@ -243,45 +227,29 @@ class KvCache:
         self.pool.release(count)
 
     def _no_longer_idle(self, idle: _Idle, count: int) -> None:
-        idle.count -= count
+        if not idle.blocks:
+            del self._idle[idle]
         if left := self._idle_since.pop(idle.second) - count:
             self._idle_since[idle.second] = left
 
     def _evict(self, count: int) -> list[int]:
+        """Evict from the ends of the longest idle prefixes, and return those blocks."""
         blocks: list[int] = []
-        while len(blocks) < count:
-            if self._victim not in self._leaves:
-                self._victim = self._leaves.worst()
-            assert self._victim
-            blocks += self._shorten(self._victim, count - len(blocks))
-        return blocks
-
-    def _shorten(self, idle: _Idle, most: int) -> list[int]:
-        """Evict up to so many of these blocks, from their end."""
-        keys, by_key, parents, children = self._keys, self._by_key, self._parents, self._children
-        block, gone = idle.last, []
-        self._found = array("I")
-        for _ in range(min(most, idle.count)):
-            if children[block]:
-                break
-            if (key := keys.pop(block)) in self._twins:
+        while (lacking := count - len(blocks)) > 0:
+            idle = next(iter(self._idle))
+            gone = idle.blocks[-lacking:]
+            del idle.blocks[-lacking:]
+            if not idle.blocks:
+                del self._idle_from[gone[0]]
+            self._no_longer_idle(idle, len(gone))
+            self._found = array("I")
+            blocks += reversed(gone)
+        for block in blocks:
+            if (key := self._keys.pop(block)) in self._twins:
                 self._forget_twin(key, block)
             else:
-                del by_key[key]
-            gone.append(block)
-            block = parents[block]
-            children[block] -= 1
-        self._no_longer_idle(idle, len(gone))
-        del self._idle_to[idle.last]
-        self._leaves.discard(idle)
-        if idle.count:
-            idle.last = block
-            self._idle_to[block] = idle
-        else:
-            del self._idle_from[idle.first]
-        if block in self._idle_to and not children[block]:
-            self._leaves.add(self._idle_to[block])
-        return gone
+                del self._by_key[key]
+        return blocks
 
     def _forget_twin(self, key: bytes, block: int) -> None:
         twins = self._twins[key]
@@ -307,4 +275,4 @@ class KvCache:
         assert len(self._by_key) <= len(self._keys), "a key has outlived its block"
         assert self.held == len(private) + len(users)
         assert self.held + self.pool.free + idle == self.pool.size, "a block is lost"
-        assert len(self._idle_from) == len(self._idle_to) <= idle
+        assert len(self._idle_from) == len(self._idle) <= idle

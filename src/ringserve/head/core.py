@@ -193,7 +193,7 @@ class Head:
         self._end_service()
         epoch.work = self._begin_service(heartbeat)
         epoch.work.handover.avoid(heartbeat.taken)
-        epoch.work.cache.reuse.now = now
+        epoch.work.cache.now = now
         rows = epoch.work.cache.restore(stamps) * BLOCK_ROWS
         self.notes.append(f"starting from the {rows:,} cached rows that every stage holds")
 

@@ -19,7 +19,6 @@ from xxhash import xxh3_64_intdigest
 from ringserve.backends.answer import Ending
 from ringserve.backends.attachments import attachment
 from ringserve.head import digests
-from ringserve.head.reuse import Turn
 from ringserve.head.states import AWAITS_PREFILL, State
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.plan.schema import Limits
@@ -132,7 +131,6 @@ class Session(Whole):
         self.ending = Ending(request.options, request.generated, request.text)
         self.tokens = array("I", request.tokens)
         """The prompt, and each token as it is generated."""
-        self._prompt_rows = len(self.tokens) - request.generated
         self.max_tokens = request.options.max_tokens
         self.most_rows = len(self.tokens) + self.tokens_left + BLOCK_ROWS
         """What it would hold of the cache if it reached its `max_tokens`."""
@@ -167,7 +165,6 @@ class Session(Whole):
         """No list, since the garbage collector would walk a shared prefix once for each user."""
         self.shared_blocks = 0
         """How many of `blocks`, from the first, are in the prefix cache."""
-        self.turn = Turn()
         self.spilled_blocks = 0
         """How many of them have been offered to the host tier, or came from it."""
         self.serial = 0
@@ -290,11 +287,6 @@ class Session(Whole):
         if index + 1 >= shared + len(self._digests):
             digests.extend(self._digests, self.tokens, index + 1, shared)
         return self._digests[index + 1 - shared]
-
-    @property
-    def prompt_digests(self) -> list[bytes]:
-        """Those of the prompt's blocks that are in the prefix cache."""
-        return self.digests(0, min(self._prompt_rows // BLOCK_ROWS, self.shared_blocks))
 
     def digests(self, start: int, end: int) -> list[bytes]:
         self.digest(max(0, end) - 1)

@@ -185,7 +185,7 @@ class Work:
         if not any(each.is_draining for each in others):  # Its head is on another host.
             claims += self.predecessor_claims
         self.tenants.note_others(claims, self.predecessor_claims)
-        self.cache.reuse.now = now
+        self.cache.now = now
         self.tier.tick()
 
     def leave_if_absent(self, now: float) -> None:

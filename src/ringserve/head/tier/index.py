@@ -1,21 +1,21 @@
 """Which prefixes have copies in the host tier, and in which places.
 
 The index is a radix tree of runs of blocks, so a long prefix costs the head little more than a
-short one. It holds every prefix from its first block, and evicts only leaves. It may be wrong,
-which costs only time, since stages check each block that they fetch.
+short one. It holds every prefix from its first block, and evicts the least recently used leaf.
+It may be wrong, which costs only time, since stages check each block that they fetch.
 """
 
 from array import array
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import pairwise
+from operator import itemgetter
 
 import numpy as np
 
 from ringserve.head.digests import DIGEST_BYTES
-from ringserve.head.reuse import Leaves, Reuse, Turn
 from ringserve.protocol.tier import Labels
 
 MAX_RUNS = 1 << 15
@@ -37,14 +37,8 @@ class Run:
     digests: bytes
     places: "array[int]"
     tenant: int
-    turn: Turn
-    """The last that ended in it. A run that loses its last child takes that one's."""
     children: dict[bytes, "Run"] = field(default_factory=dict)
     """By their first digests."""
-
-    @property
-    def count(self) -> int:
-        return len(self.places)
 
     @property
     def end(self) -> int:
@@ -56,17 +50,16 @@ class Run:
 
 
 class Index:
-    def __init__(self, reuse: Reuse) -> None:
+    def __init__(self) -> None:
         self.quota = 0
         """How many places may have memory."""
         self.blocks = 0
         self.by_tenant: Counter[int] = Counter()
         self.authors = array("Q")
         """By place. See `rows.AUTHORED_STAMP`."""
-        self._reuse = reuse
-        self._root = Run(None, 0, b"", array("I"), 0, Turn())
-        self._runs = 0
-        self._leaves: Leaves[Run] = Leaves(reuse)
+        self._root = Run(None, 0, b"", array("I"), 0)
+        self._runs: OrderedDict[Run, None] = OrderedDict()
+        """All but the root, the least recently used first."""
         self._stale = array("I")
         """Free places that may still have memory."""
         self._dropped = array("I")
@@ -76,32 +69,31 @@ class Index:
         """How many of a sequence's first `most` blocks have copies."""
         return self._match(digests, most)[1]
 
-    def places(self, digests: Digests, start: int, most: int, turn: Turn) -> "array[int]":
+    def places(self, digests: Digests, start: int, most: int) -> "array[int]":
         """The places of those blocks, from `start` on."""
         run, end = self._match(digests, most)
-        if end == run.end:
-            run.turn = turn
+        self._touch(run)
         found = array("I")
         while run.parent and end > start:
             found[:0] = run.places[max(0, start - run.start) : end - run.start]
             run, end = run.parent, run.start
         return found
 
-    def extend(self, digests: Digests, end: int, tenant: int, turn: Turn) -> Run | None:
+    def extend(self, digests: Digests, end: int, tenant: int) -> Run | None:
         """Find places for the first `end` blocks, as far as there is room. Return the new ones."""
         parent, start = self._match(digests, end)
         parent = self._split(parent, start)
-        parent.turn = turn
-        while start < end and (self.blocks + end - start > self.quota or self._runs >= MAX_RUNS):
-            self._leaves.discard(parent)  # Room must not come from the prefix itself.
-            if not self._evict(tenant):
+        self._touch(parent)
+        while start < end and (self.blocks + end - start > self.quota or self._is_crowded):
+            if not self._evict(parent, tenant):
                 break
         count = min(end - start, self.quota - self.blocks)
         if count <= 0:
-            self._list(parent)
             return None
         joined = b"".join(map(digests, range(start, start + count)))
-        return self._add(Run(parent, start, joined, self._take(count), tenant, turn))
+        run = self._add(Run(parent, start, joined, self._take(count), tenant))
+        self._touch(run)
+        return run
 
     def forget(self, digests: Digests, index: int) -> None:
         """Give up one block's copy, and so all that follow it."""
@@ -117,7 +109,7 @@ class Index:
         """Give up at most so many places beyond the quota, and return them."""
         excess = min(most, self.blocks + len(self._stale) - self.quota)
         while len(self._stale) < excess:
-            self._evict(None)
+            self._evict(self._root, None)
         dropped = _pop(self._stale, excess)
         self._dropped += dropped
         return dropped
@@ -135,23 +127,25 @@ class Index:
         forks = np.sort(parents[begins[:-1]])
         begins[1:] |= forks[np.searchsorted(forks[:-1], digests[:, 0])] == digests[:, 0]
         is_free = np.ones(max(used, len(labels)), bool)
-        newest = int(serials.max(initial=0))
         by_last: dict[int, Run] = {}
+        spilled: list[tuple[int, Run]] = []
         bounds = pairwise(np.flatnonzero(begins).tolist())
         for start, first, end in sorted((int(indexes[a]), a, b) for a, b in bounds):
             parent = by_last.get(int(parents[first])) if start else self._root
             if parent and parent.end == start and digests[first].tobytes() not in parent.children:
                 own = digests[first:end].tobytes(), array("I", places[first:end].tobytes())
                 tenant = int(labels["tenant"][places[first]])
-                turn = Turn(self._reuse.now - 1 + int(serials[first]) / (newest + 1))
-                by_last[int(digests[end - 1, 0])] = self._add(
-                    Run(parent, start, *own, tenant, turn)
+                run = by_last[int(digests[end - 1, 0])] = self._add(
+                    Run(parent, start, *own, tenant)
                 )
+                spilled.append((int(serials[first]), run))
                 is_free[places[first:end]] = False
+        for _, run in sorted(spilled, key=itemgetter(0)):
+            self._runs.move_to_end(run)
         self._stale = array("I", np.flatnonzero(is_free).astype(np.uint32).tobytes())
         self._never_used = len(is_free)
         self.authors = array("Q", labels["author"].tobytes().ljust(8 * len(is_free), b"\0"))
-        return newest
+        return int(serials.max(initial=0))
 
     def _match(self, digests: Digests, most: int) -> tuple[Run, int]:
         """The last run that has some of the sequence, and the index at which they part."""
@@ -171,18 +165,17 @@ class Index:
             return run.parent
         count = index - run.start
         digests, run.digests = _cut_at(run.digests, count * DIGEST_BYTES)
-        front = Run(run.parent, run.start, digests, run.places[:count], run.tenant, run.turn)
+        front = Run(run.parent, run.start, digests, run.places[:count], run.tenant)
         run.parent.children[front.digest(front.start)] = front
         run.parent, run.start, run.places = front, index, run.places[count:]
         front.children[run.digest(index)] = run
-        self._runs += 1
+        self._runs[front] = None
         return front
 
     def _add(self, run: Run) -> Run:
         assert run.parent
         run.parent.children[run.digest(run.start)] = run
-        self._leaves.discard(run.parent)
-        self._list(run)
+        self._runs[run] = None
         self._count(run, 1)
         return run
 
@@ -192,36 +185,40 @@ class Index:
         for run in reversed(runs):
             assert run.parent
             del run.parent.children[run.digest(run.start)]
-            run.parent.turn = max(run.parent.turn, run.turn, key=lambda turn: turn.ended_at)
-            self._leaves.discard(run)
-            self._list(run.parent)
+            del self._runs[run]
             self._count(run, -1)
             self._stale += run.places
 
     def _count(self, run: Run, sign: int) -> None:
-        self._runs += sign
         self.blocks += sign * len(run.places)
         self.by_tenant[run.tenant] += sign * len(run.places)
         if not self.by_tenant[run.tenant]:
             del self.by_tenant[run.tenant]
 
-    def _evict(self, taker: int | None) -> bool:
+    @property
+    def _is_crowded(self) -> bool:
+        return len(self._runs) >= MAX_RUNS
+
+    def _touch(self, run: Run) -> None:
+        """Make a prefix the most recently used, with each run after its children."""
+        while run.parent:
+            self._runs.move_to_end(run)
+            run = run.parent
+
+    def _evict(self, spared: Run, taker: int | None) -> bool:
         """Evict some blocks for this tenant, or else for the host. Return whether any may go."""
         tenants = len(self.by_tenant) + (taker is not None and taker not in self.by_tenant)
         # Tenants with one short run each could otherwise keep the index full for ever.
-        kept = int(KEPT_SHARE * (self.blocks if self._runs >= MAX_RUNS else self.quota) / tenants)
-
-        def spare(run: Run) -> int:
-            return self.blocks if run.tenant == taker else max(0, self.by_tenant[run.tenant] - kept)
-
-        if victim := self._leaves.worst(spare):
-            self._split(victim, max(victim.start, victim.end - spare(victim)))
-            self._cut([victim])
-        return bool(victim)
-
-    def _list(self, run: Run) -> None:
-        if run.parent and not run.children:
-            self._leaves.add(run)
+        kept = int(KEPT_SHARE * (self.blocks if self._is_crowded else self.quota) / tenants)
+        for _ in range(len(self._runs)):
+            run = next(iter(self._runs))
+            spare = self.blocks if run.tenant == taker else self.by_tenant[run.tenant] - kept
+            if spare > 0 and not run.children and run is not spared:
+                self._split(run, max(run.start, run.end - spare))
+                self._cut([run])
+                return True
+            self._runs.move_to_end(run)  # So that the next eviction need not pass it again.
+        return False
 
     def _take(self, count: int) -> "array[int]":
         places = _pop(self._stale, count)
@@ -240,9 +237,8 @@ class Index:
             assert run.parent and run.parent.end == run.start, "a prefix has a gap"
             assert len(run.digests) == DIGEST_BYTES * len(run.places) > 0
         assert sorted(places) == list(range(self._never_used)), "a place is lost or used twice"
-        assert set(self._leaves) == {run for run in runs if not run.children}
         assert self.blocks == self.by_tenant.total() == sum(len(run.places) for run in runs)
-        assert self._runs == len(runs)
+        assert self._runs.keys() == set(runs)
 
 
 def _first_difference(run: Run, digests: Digests, end: int) -> int:

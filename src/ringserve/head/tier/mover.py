@@ -59,7 +59,7 @@ class _Order:
 
 class Mover:
     def __init__(self, cache: KvCache) -> None:
-        self.index = Index(cache.reuse)
+        self.index = Index()
         self._authors = cache.authors
         self._spilled = self._fetched = self._failed = 0
         self.is_due = False
@@ -104,7 +104,7 @@ class Mover:
         if not (self.index.quota and self._may_order):
             return
         tenant = tenant_id(session.request.tenant)
-        if run := self.index.extend(session.digest, session.shared_blocks, tenant, session.turn):
+        if run := self.index.extend(session.digest, session.shared_blocks, tenant):
             self._serial = (self._serial + 1) % 2**32
             piece = Piece(session, run.start, run.end)
             moves = _moves(piece, run.places, self._serial, tenant)
@@ -115,7 +115,7 @@ class Mover:
     def fetch(self, session: Session) -> None:
         """Bring back what follows the cached prefix of a session that has just got its blocks."""
         start, most = session.shared_blocks, session.reusable_rows // BLOCK_ROWS
-        places = self.index.places(session.digest, start, most, session.turn)
+        places = self.index.places(session.digest, start, most)
         session.spilled_blocks = start + len(places)
         if places:
             piece = Piece(session, start, session.spilled_blocks)
