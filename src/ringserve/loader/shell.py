@@ -37,9 +37,9 @@ from ringserve.protocol.control import (
     GatewayToLoader,
 )
 from ringserve.protocol.fence import written_name
-from ringserve.protocol.handshake import Hello, LinkError
+from ringserve.protocol.handshake import TOO_NEW, Hello, LinkError
 from ringserve.protocol.link import Link, serve
-from ringserve.protocol.operator import Backup, Failure, OperatorToLoader, Status
+from ringserve.protocol.operator import Amend, Backup, Failure, OperatorToLoader, Save, Status
 from ringserve.protocol.waiting_room import WaitingRoom
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
@@ -118,8 +118,10 @@ class Leadership:
         try:
             if peer.purpose == "operator":
                 while True:
-                    request = await link.receive(FROM_OPERATOR)
-                    if not isinstance(request, Backup):
+                    request = await link.receive(FROM_OPERATOR, refusal=Failure)
+                    if isinstance(request, Save | Amend) and peer.is_later:
+                        link.send(Failure(TOO_NEW))  # Its plan's new settings would be lost.
+                    elif not isinstance(request, Backup):
                         core.operator_asked(clock.now(), number, request)
                     elif self.backups:
                         await self.backups.send(link)

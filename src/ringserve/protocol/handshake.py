@@ -5,6 +5,7 @@ their role by mutual TLS. The dialler sends `Hello`, and the listener answers wi
 `Rejected`. A message is a 32-bit little-endian length and then MessagePack.
 """
 
+import re
 import secrets
 import struct
 from dataclasses import dataclass, field
@@ -17,8 +18,9 @@ from ringserve.protocol.cluster import Cluster, Role
 from ringserve.system.errors import RingserveError
 
 WIRE_VERSION = 8
-"""Raise it whenever a message changes. No cluster mixes versions, so no code allows for one."""
+"""Nodes refuse any other. It stays while messages only grow, which `tests/upgrade` checks."""
 MESSAGES, ROWS, WEIGHTS, USAGE = b"M", b"R", b"W", b"U"
+TOO_NEW = f"the loader runs ringserve {__version__}, so use that release's command, or upgrade it"
 HANDSHAKE_S = 10.0
 MAX_HELLO_BYTES = 4096
 LENGTH = struct.Struct("<I")
@@ -38,6 +40,8 @@ Purpose = Literal[
 ]
 FOR_WEIGHTS = "weights", "source"
 """From an agent, and from a loader."""
+WITHIN_A_RING = "ring", "rows", "mirror"
+"""Only nodes of one release have these links, so what passes there may change freely."""
 OPENINGS = {**dict.fromkeys(FOR_WEIGHTS, WEIGHTS), "usage": USAGE + MESSAGES}
 """A loader reads the first of those two bytes, and its ledger's process the second."""
 DIALLERS: dict[Purpose, tuple[Role, ...]] = {
@@ -105,6 +109,12 @@ class Hello(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
         """Whether the dialler next sends a full-size `Pulse`, for the listener to echo."""
         return self.purpose == "sessions" and not self.renews
 
+    @property
+    def is_later(self) -> bool:
+        """Whether its release is later than this process's."""
+        theirs, ours = (re.findall("[0-9]+", each) for each in (self.software, __version__))
+        return list(map(int, theirs)) > list(map(int, ours))
+
 
 class Rejected(msgspec.Struct, frozen=True, tag=True):
     reason: str
@@ -161,6 +171,11 @@ class Identity:
         dialler, listener = (self.role, peer.role) if dialled else (peer.role, self.role)
         if dialler not in DIALLERS[purpose] or listener != LISTENERS[purpose]:
             raise RejectedError(f"role {dialler} may not open a {purpose} link to role {listener}")
+        if purpose in WITHIN_A_RING and peer.software != __version__:
+            raise RejectedError(
+                f"{who} runs ringserve {peer.software} and {self.role} {self.name} runs "
+                f"{__version__}, but a ring's hosts and standbys must run one release"
+            )
         return peer
 
 

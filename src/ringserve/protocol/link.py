@@ -13,6 +13,7 @@
   therefore write beats. If those stop either way, and yet the other process can finish a fresh
   handshake, it is not paused, and the dialler gives the link up.
 - A gateway's dial counts only once a full-size probe has passed each way, as a prompt must.
+- A later release may add fields and kinds of message. Both are ignored, unless a reply is due.
 """
 
 import asyncio
@@ -39,6 +40,7 @@ from ringserve.protocol.handshake import (
     MESSAGES,
     OPENINGS,
     ROWS,
+    TOO_NEW,
     USAGE,
     WEIGHTS,
     Hello,
@@ -90,6 +92,7 @@ BEAT, DEAF_BEAT = LENGTH.pack(0xFFFF_FFFF), LENGTH.pack(0xFFFF_FFFE)
 _MARKERS = MOVED, BEAT, DEAF_BEAT
 _SILENT = "it took the connection, and then said nothing"
 _SMALL_ONLY = "small packets pass, but a full-size probe does not"
+_UNKNOWN_KIND = " - at `$.type`"
 _NO_LIMIT = nullcontext()
 _PULSE = msgspec.msgpack.Decoder(Pulse)
 
@@ -100,6 +103,7 @@ log = logging.getLogger(__name__)
 class Link:
     peer: Hello
     _trust: Trust
+    _is_later = False
 
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._writer = writer
@@ -172,30 +176,42 @@ class Link:
         decoder: msgspec.msgpack.Decoder[T],
         within_s: float | None = None,
         max_bytes: int = MAX_MESSAGE_BYTES,
+        refusal: Callable[[str], object] | None = None,
     ) -> T:
+        """`refusal` makes the reply to a kind of message that only a later release knows."""
         try:
             async with _NO_LIMIT if within_s is None else asyncio.timeout(within_s):
-                while (prefix := await self._unread[0][0].readexactly(LENGTH.size)) in _MARKERS:
-                    if prefix == MOVED:
-                        await self._read_on()
-                    else:
-                        self._unheard_checks = 0 if prefix == BEAT else self._unheard_checks or 1
-                is_patch, size = divmod(LENGTH.unpack(prefix)[0], IS_PATCH)
-                if size > max_bytes:
-                    raise LinkError(f"a message of {size} bytes is over the limit of {max_bytes}")
-                self._carried += size
-                self.received_bytes += size
-                body = await self._unread[0][0].readexactly(size)
-                if is_patch:
-                    body = patches.apply(self._last_received, body, max_bytes)
-                    self._last_received = body if self.dialled else b""
-                return decoder.decode(body)
+                while True:
+                    try:
+                        return decoder.decode(await self._next_body(max_bytes))
+                    except msgspec.ValidationError as error:
+                        if not (self._is_later and str(error).endswith(_UNKNOWN_KIND)):
+                            raise
+                        if refusal:
+                            self.send(refusal(TOO_NEW))
         except TimeoutError as error:
             raise LinkError("the other end went silent") from error
         except (OSError, EOFError) as error:
             raise LinkError(f"the link closed ({type(error).__name__})") from error
         except (ValueError, RecursionError, msgspec.DecodeError) as error:
             raise LinkError(f"a malformed message: {error}") from error
+
+    async def _next_body(self, max_bytes: int) -> bytes:
+        while (prefix := await self._unread[0][0].readexactly(LENGTH.size)) in _MARKERS:
+            if prefix == MOVED:
+                await self._read_on()
+            else:
+                self._unheard_checks = 0 if prefix == BEAT else self._unheard_checks or 1
+        is_patch, size = divmod(LENGTH.unpack(prefix)[0], IS_PATCH)
+        if size > max_bytes:
+            raise LinkError(f"a message of {size} bytes is over the limit of {max_bytes}")
+        self._carried += size
+        self.received_bytes += size
+        body = await self._unread[0][0].readexactly(size)
+        if is_patch:
+            body = patches.apply(self._last_received, body, max_bytes)
+            self._last_received = body if self.dialled else b""
+        return body
 
     def close(self) -> None:
         """Close once the queued messages are sent."""
@@ -221,6 +237,7 @@ class Link:
         while dialled and _is_for_now(greeting):
             greeting = await self.receive(GREETING, HANDSHAKE_S, MAX_HELLO_BYTES)
         self.peer = identity.check(greeting, self._trust.certificate, dialled=dialled)
+        self._is_later = self.peer.is_later
 
     def _move(self, new: "Link") -> None:
         """Take over another link's connection."""

@@ -475,6 +475,8 @@ class NodeRow(Struct, frozen=True):
     devices: tuple[DeviceStatus, ...] = ()
     may_be_off: bool = False
     """The host is drained, or every ring that it has is."""
+    unready: bool = False
+    """A gateway lacks a tokenizer, or does not hear a ring that answers the loader."""
 
 
 class Event(Struct, frozen=True):

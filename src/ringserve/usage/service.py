@@ -292,7 +292,8 @@ class LedgerService:
     async def converse(self, link: Link) -> None:
         if link.peer.role in ("operator", "loader"):
             while True:
-                await self._answer(link, await link.receive(FROM_OPERATOR, QUIET_S, 4096))
+                query = await link.receive(FROM_OPERATOR, QUIET_S, 4096, wire.Unanswerable)
+                await self._answer(link, query)
         node = _Node(link)
         run = link.peer.incarnation
         is_known = await self._wait_for(lambda _: run in self._loader.journaled.runs)

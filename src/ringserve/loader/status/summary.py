@@ -248,12 +248,15 @@ def _may_be_off(state: State) -> frozenset[str]:
 
 def _nodes(state: State, fleet: Fleet) -> Iterator[NodeRow]:
     may_be_off = _may_be_off(state)
+    healthy = {ring.id for ring in state.rings() if fleet.healthy(ring)}
     for role, name in sorted(state.nodes()):
         address = state.roster(role)[name]
         drained = role == "agent" and name in state.resting_hosts
         if node := fleet.nodes[role].get(name):
             work = node.requests, node.held, node.device_bytes, node.host_bytes, node.devices
             row = NodeRow(role, name, address, True, node.hello.software, drained, *work)
+            if role == "gateway" and (node.unready or healthy - node.healthy):
+                row = replace(row, unready=True)
         else:
             row = NodeRow(role, name, address, False, drained=drained)
         yield replace(row, may_be_off=role == "agent" and name in may_be_off)
