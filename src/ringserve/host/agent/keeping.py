@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 from xxhash import xxh3_128_digest
 
+from ringserve import __version__
 from ringserve.backends.interface import Layout
 from ringserve.host.agent.children import Child, Children
 from ringserve.host.keeper.holdings import Copy, Holdings, StageId, StageNote, WeightsId
@@ -89,6 +90,10 @@ class Keeping:
             return
         weights, cache, claim, *process = parcel.descriptors
         orphan = Child(process[0], process[1], process[2], note.pid) if process else None
+        if orphan and note.release != __version__:
+            orphan.never_began, note.pid = True, 0  # So this does not count as a crash.
+            orphan.kill()
+        note.release = __version__
         memory = Memory(weights, cache, claim, orphan)
         self._claimed[memory] = note.id
         self.holdings.inherit(note, memory)

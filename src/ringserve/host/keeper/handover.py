@@ -4,7 +4,7 @@
   sides talk only to their own user.
 - A keeper whose agent has gone gives all its parcels to the first who connects, and exits. So
   stages are always forked from the code of the agent that starts them.
-- The taker keeps the parcels only if they are from its own state folder and wire version.
+- The taker keeps the parcels only if they are from its own state folder and `MEMORY_FORMAT`.
   Otherwise it closes them, which kills the orphans. So does killing a keeper that does not answer.
 - If the address is not to be had, as when a second agent runs under this name, the new keeper does
   not listen, and nothing outlives its agent.
@@ -21,9 +21,10 @@ from pathlib import Path
 import msgspec
 
 from ringserve.host.keeper.messages import Hold, Parcel, receive, send
-from ringserve.protocol.handshake import WIRE_VERSION
 from ringserve.system.linux import Descriptor, is_readable, kill_pidfd, open_pidfd
 
+MEMORY_FORMAT = 1
+"""Raise it if a parcel's bytes change their meaning. An upgrade then reads the weights again."""
 ANSWER_S = 2.0
 MARK_FILE = "keeper"
 """An empty file in the state folder. A wiped or restored folder has another, or none."""
@@ -45,7 +46,7 @@ def signature(state_dir: Path) -> str:
         found = mark.stat()
     except OSError:  # The agent must come up on a broken disk, to say so.
         return os.urandom(16).hex()
-    return f"{WIRE_VERSION} {found.st_dev} {found.st_ino} {found.st_ctime_ns}"
+    return f"memory-{MEMORY_FORMAT} {found.st_dev} {found.st_ino} {found.st_ctime_ns}"
 
 
 def bind(where: str) -> socket.socket | None:

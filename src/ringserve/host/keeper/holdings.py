@@ -19,6 +19,7 @@ from typing import Any, Generic, Protocol, TypeVar
 import msgspec
 from msgspec import Struct
 
+from ringserve import __version__
 from ringserve.backends.interface import Layout, Pin
 from ringserve.head.schedule.costs import Cost
 from ringserve.protocol.fence import RingId, written_name
@@ -74,6 +75,8 @@ class StageNote(Struct, tag=True):
     pid: int = 0
     """Of the process that has the memory, if there is one."""
     copy: Copy = (0, 0)
+    release: str = __version__
+    """Of that process. An agent of another release takes only its memory."""
 
     def remember(self, cost: Cost) -> None:
         """Only a real change is noted, since each one is a message to the keeper."""
