@@ -29,6 +29,7 @@ class Listener:
         self._watch()
 
     def close(self) -> None:
+        self._accept()  # The kernel would reset those that wait, and no balancer tries them again.
         self._loop.remove_reader(self._sock.fileno())
         self._sock.close()
 
