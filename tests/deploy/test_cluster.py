@@ -34,10 +34,7 @@ def run_installers(cluster, *names):
 
 def start_units(cluster, name):
     root = cluster.root / name
-    programs = {
-        "/usr/local/bin/ringserve": RINGSERVE,
-        "/usr/sbin/haproxy": [*proxy("haproxy"), "-n", 100],
-    }
+    programs = {"ringserve": RINGSERVE, "haproxy": [*proxy("haproxy"), "-n", 100]}
 
     def below_root(path):
         return re.sub(r"/(etc|var/lib)/ringserve", lambda at: f"{root}{at[0]}", path.read_text())
@@ -47,7 +44,7 @@ def start_units(cluster, name):
     for unit in root.glob("etc/systemd/system/*"):
         program, *words = shlex.split(re.search(r"(?m)^ExecStart=(.*)", below_root(unit))[1])
         with (root / f"{unit.stem}.log").open("ab") as log:
-            cluster.spawn([*programs[program], *words], log)
+            cluster.spawn([*programs[Path(program).name], *words], log)
 
 
 def test_chat_passes_the_balancer_and_fills_every_panel_of_the_dashboard(cluster):

@@ -2,6 +2,7 @@
 
 `inventory` reads the description, `contents` decides what each machine gets, and `folder` writes
 the installers. On the machine, `files/installer.sh` installs the packages and then runs `install`.
+`upgrade` runs the installers of a cluster that serves.
 """
 
 from importlib.resources import files

@@ -133,6 +133,7 @@ class Contents:
         text = shipped(
             "node.service",
             role=role,
+            release=self.machine.release,
             options=unit_words(options),
             folders=unit_words(writable),
             stopping=shipped(f"{role}.conf", stop_s=own.grace_s + 10),

@@ -25,6 +25,7 @@ from ringserve.deploy.machine import (
     PROGRAMS,
     SETTINGS,
     STATE,
+    UNITS,
     File,
     Machine,
     Service,
@@ -111,9 +112,11 @@ class Systemd(Files):
         return 0
 
 
-def install(machine: Machine, system: Files) -> Iterator[str]:
-    """Yield a line for the operator about each step."""
+def install(machine: Machine, system: Files, only: str = "") -> Iterator[str]:
+    """Yield a line for the operator about each step. With `only`, other roles' units stay."""
     record = _checked_record(machine, system)
+    services = {unit: wanted for unit, wanted in machine.services.items() if only in unit}
+    held = {str(UNITS / unit) for unit in machine.services.keys() - services.keys()}
 
     def save() -> None:
         _put(system, str(RECORD), File(msgspec.json.format(msgspec.json.encode(record))))
@@ -129,6 +132,8 @@ def install(machine: Machine, system: Files) -> Iterator[str]:
             system.give(folder, "ringserve")
     record.written_at = machine.written_at
     for path, file in machine.files.items():
+        if path in held:
+            continue
         if _put(system, path, file):
             yield f"wrote {path}"
         record.files[path] = sha256(file.data).hexdigest()
@@ -141,7 +146,7 @@ def install(machine: Machine, system: Files) -> Iterator[str]:
     _link(system.at(PROGRAMS / "current"), machine.release)
     _link(system.at("/usr/local/bin/ringserve"), f"{PROGRAMS}/current/bin/ringserve")
     system.systemctl("daemon-reload")
-    for unit, wanted in machine.services.items():
+    for unit, wanted in services.items():
         running = record.services.get(unit)
         if not running or system.systemctl("is-active", unit) != "active":
             running = Service("")

@@ -4,6 +4,7 @@
 #     ssh root@HOST sh < @@name.sh
 #
 # `sh @@name.sh --root DIR` only writes its files below DIR, with the ringserve on the PATH.
+# `sh @@name.sh --only ROLE` leaves the services of its other roles as they are.
 set -eu
 
 # Even a sound run warns about the masked servers, in words that read like errors.
@@ -55,7 +56,7 @@ main() {
     trap 'exit 1' HUP INT PIPE TERM
     umask 022
     unpack
-    if [ $# -gt 0 ]; then
+    if [ $# -gt 0 ] && [ "$1" != --only ]; then
         ringserve deploy install "$work/machine.json" "$@"
         return
     fi
@@ -66,7 +67,7 @@ main() {
     release=@@release
     install_packages
     install_release
-    $release/bin/ringserve deploy install "$work/machine.json"
+    $release/bin/ringserve deploy install "$work/machine.json" "$@"
 }
 
 # This comes last, so a copy that was cut short does nothing.
