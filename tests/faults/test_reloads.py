@@ -74,51 +74,23 @@ def test_an_old_cache_never_meets_new_weights(cluster, start, frozen):
     run.judge()
 
 
-def test_a_long_conversation_is_read_ahead_in_its_pause_and_billed_to_nobody(cluster, start):
-    run = start(cluster.plan(EAST, stand_in=BRISK), "--gateways", 2)
-    body = completion(3000, 200)
-    messages = [{"role": "user", "content": body.pop("prompt")}]
-    sent = run.send(body | {"messages": messages})
-    run.streams(1)
-    cluster.load(cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK))
-    first = sent.result()
-    rows = first.tokens[0] + first.tokens[2] - 1
-
-    def counts():
-        stages = cluster.json("usage", "--generation", 2)["stages"]
-        return {(stage["rows"], stage["warming_rows"]) for stage in stages}
-
-    wait_for(lambda: counts() == {(0, rows)}, "every stage to have read the history")
-    later = {"role": "assistant", "content": first.text}, {"role": "user", "content": "Go on"}
-    second = run.ask(body | {"messages": [*messages, *later], "max_tokens": 5}, gateway=1)
-    assert (first.generation, second.generation, second.tokens[1]) == (1, 2, rows // 16 * 16)
-    run.judge()
-
-
 @pytest.mark.parametrize("victim", ["h1", "gw1"], ids=["head", "gateway"])
-def test_a_crash_while_a_history_is_read_ahead_changes_no_answer_and_no_bill(
-    cluster, start, victim
-):
+def test_a_crash_while_a_cache_is_warmed_changes_no_answer_and_no_bill(cluster, start, victim):
     slow = BRISK | {"row_us": 100}
     run = start(cluster.plan(EAST, stand_in=BRISK), "--gateways", 2, tenants=["ann", "bob"])
-    body = completion(5000, 200)
-    messages = [{"role": "user", "content": body.pop("prompt")}]
-    sent = run.send(body | {"messages": messages}, tenant="ann")
-    run.streams(1)
+    body = completion(5000, 5)
+    system = {"role": "system", "content": body.pop("prompt")}
+    for question in ("One", "Two"):
+        run.ask(body | {"messages": [system, {"role": "user", "content": question}]}, tenant="ann")
     loading = in_background(cluster.load, cluster.plan(EAST, model=cluster.model(2), stand_in=slow))
-    first = sent.result()
-    rows = first.tokens[0] + first.tokens[2] - 1
 
     def counts(column):
         return {stage[column] for stage in cluster.json("usage", "--generation", 2)["stages"]}
 
-    wait_for(lambda: any(counts("warming_rows")), "some of the history to have been read")
+    wait_for(lambda: any(counts("warming_rows")), "some of the system prompt to have been read")
     cluster.restart(victim)
     assert loading.result().complete
-    later = {"role": "assistant", "content": first.text}, {"role": "user", "content": "Go on"}
-    body |= {"messages": [*messages, *later], "max_tokens": 5}
-    if victim == "h1":
-        wait_for(lambda: min(counts("warming_rows")) >= rows, "the history to be sent again")
+    body |= {"messages": [system, {"role": "user", "content": "Three"}]}
     own, other = (run.ask(body, gateway=1, tenant=tenant) for tenant in ("ann", "bob"))
     assert (own.generation, own.tokens[1] > 0, other.tokens[1]) == (2, True, 0)
     run.judge()

@@ -127,21 +127,11 @@ class Drains:
         return ring.draining_since + min(plan.reload.drain_limit_s for plan in plans)
 
 
-def room_rows(ring: RingView, within_s: float) -> float:
+def _room_rows(ring: RingView, within_s: float) -> float:
     """How many rows the ring could read in that time, at no cost to any client."""
     report = ring.report
     rows_per_s = max(0, report.spare_rows_per_s - TIME_RESERVE * report.rows_per_s)
     return max(0, rows_per_s * (within_s - ring.wait_s))
-
-
-def can_keep(ring: RingView, rows: int) -> bool:
-    """Whether the cache has room to read a history ahead.
-
-    A long one may use the reserve if there is a host tier, since it needs the device only briefly.
-    """
-    if ring.generation.limits.tier_blocks and not _is_cheap(ring, rows):
-        return rows < ring.report.free_cache_rows
-    return rows <= _spare_cache_rows(ring)
 
 
 def _is_cheap(ring: RingView, rows: int) -> bool:
@@ -190,7 +180,7 @@ def _has_room(home: Home, old: RingView, new: RingView) -> bool:
     target_s = new.generation.first_token_target_s(home.rows)
     within_s = ROOM_SHARE * target_s
     if _is_cheap(new, home.rows):
-        room = min(room_rows(new, within_s), max(0, _spare_cache_rows(new)))
+        room = min(_room_rows(new, within_s), max(0, _spare_cache_rows(new)))
     else:  # Its deadline is far off, so a burst would pass it, and needs no reserve.
         room = new.report.spare_rows_per_s * max(0, within_s - new.wait_s)
     return rows <= room or new.wait_s + new.seconds_for(rows) + target_s <= old.wait_s

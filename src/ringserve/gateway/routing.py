@@ -18,7 +18,6 @@ from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.balance import Homes, Pool, best
 from ringserve.gateway.canaries import Canaries
 from ringserve.gateway.draining import Drains, has_lingered
-from ringserve.gateway.histories import Histories, History
 from ringserve.gateway.requests import Draft, Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.protocol.control import RingState
@@ -37,7 +36,6 @@ class Router:
         """By generation, by model, and under None those that drain."""
         self._drains = Drains(rings)
         self.homes = Homes(conversations)
-        self.histories = Histories()
         self.canaries = Canaries(rings, random, conversations)
 
     def reset(self) -> None:
@@ -76,14 +74,6 @@ class Router:
         own = draft.generation
         if request.conversation.earlier_rows:
             own.answer_lengths.note(draft.mean_length, request.arrival.ask.max_tokens)
-        if any(each.number > own.number and each.is_default for each in self._rings.of(own.model)):
-            self.histories.keep(now, request, draft)
-
-    def next_home(self, history: History) -> RingView | None:
-        """The ring of a newer generation to which the conversation would move now, if any."""
-        pool = self._main_pool(history.load.plan.name)
-        ring = pool.pick(history.conversation, self.homes)[0] if pool.rings else None
-        return ring if ring and ring.id.generation > history.load.generation else None
 
     def needed(self, waiting: Iterable[Request]) -> tuple[RingId, ...]:
         """The leaving rings that some request runs on or waits for."""
