@@ -13,6 +13,7 @@ from ringserve.backends.interface import Pin
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway.api.request import parse
 from ringserve.gateway.core import TICK_S, Gateway
+from ringserve.gateway.grants import Grant
 from ringserve.gateway.instructions import (
     Announce,
     Begin,
@@ -47,6 +48,7 @@ from ringserve.protocol.usage import Delivered, Delivery
 WAITING, PLACING, SERVING, DRAINING = (RingState(number) for number in range(4))
 LIMITS = Limits()
 IDLE = {"rows_per_s": 1e4, "spare_rows_per_s": 1e4, "free_cache_rows": LIMITS.cache_rows}
+ALL = Grant()
 
 
 def ring_id(generation, name):
@@ -184,7 +186,7 @@ class Rig:
                 self.hear(report)
             self.call("tick")
 
-    def ask(self, *turns, tenant="t", key=None, generation=None, system=None, **options):
+    def ask(self, *turns, tenant="t", key=None, generation=None, system=None, grant=ALL, **options):
         """Send a chat whose turns alternate between the user and the assistant."""
         number = next(self._numbers)
         roles = ("user", "assistant")
@@ -194,7 +196,7 @@ class Rig:
         body = {"model": "m", "messages": messages, "stream": True, "max_tokens": 50, **options}
         ask = parse(json.dumps(body).encode(), chat=True)
         client = self.clients[number] = Client(number)
-        self.call("arrived", Arrival(number, tenant, ask, 0.0, key, generation))
+        self.call("arrived", Arrival(number, tenant, ask, 0.0, key, generation, grant=grant))
         return client
 
     @property

@@ -8,7 +8,11 @@ import pytest
 from ringserve.proof.local import HANG_S
 from ringserve.proof.plans import ring
 
-KEYS = 'few = { key = "few", sessions = 1 }\nsmall = { key = "small", cache_rows = 2 }\nany = "any"'
+KEYS = """
+few = { key = "few", sessions = 1, canaries = true }
+small = { key = "small", cache_rows = 2, canaries = true }
+any = { key = "any", canaries = true }
+"""
 
 
 @pytest.mark.parametrize(("hosts", "second"), [("h1 h2", 429), ("h2 h1", 200)])

@@ -261,6 +261,7 @@ class Gateway:
                     message.unix_time - now,
                     message.unix_time - message.asked_at,
                 )
+            self.roster.rates.debts.raise_to(now, message.debts)
             if message.lease_s > 0:
                 until = message.asked_at + message.lease_s
                 self.rings.lease_until = max(self.rings.lease_until, until)
@@ -448,7 +449,8 @@ class Gateway:
         )
         if not (only_news and last and _news(last) == _news(status)):
             self._status = status
-            self.out.append(ToLoader(replace(status, traffic=self._recent_traffic(now))))
+            traffic, debts = self._recent_traffic(now), self.roster.rates.report(now)
+            self.out.append(ToLoader(replace(status, traffic=traffic, new_debts=debts)))
 
     def _recent_traffic(self, now: float) -> tuple[Traffic, ...]:
         """A burst of news must not add the whole window up again for each status."""

@@ -143,6 +143,7 @@ class Placer:
         if request.key_state is KeyState.UNKNOWN:
             self.roster.questions.ask(now, request, chosen.generation.load)
             return State.LOOKING_UP
+        self._check_grant(now, request, chosen.generation)
         if not self.births.admit(request, chosen.generation.load):
             return State.NEEDS_HORIZON
         prompt = self._prompt(now, request, chosen.generation)
@@ -157,6 +158,14 @@ class Placer:
         self._open(now, request, ring, self._draft_on(ring, request, prompt))
         self._releases.count(ring, request)
         return State.RUNNING
+
+    def _check_grant(self, now: float, request: Request, generation: Generation) -> None:
+        arrival, is_resend = request.arrival, request.origin is not None
+        arrival.grant.check(generation, is_named=bool(arrival.generation) and not is_resend)
+        wait_s = self.roster.rates.wait_s(now, arrival.tenant, arrival.grant, is_resend=is_resend)
+        if wait_s and not request.session:
+            text = f"this key may use {arrival.grant.tokens_per_minute:,} tokens a minute"
+            raise ApiError("rate_limit_exceeded", text, retry_after_s=wait_s)
 
     def _wait_for_ring(self, now: float, request: Request) -> State:
         """Return the request's next state, or raise if too many wait."""
@@ -221,6 +230,8 @@ class Placer:
         if request.cached_on and not request.cached_on.healthy:
             request.cached_on.fled[client] = request.made
         is_holder = ring is holder(self._rings, request)
+        if not request.session:
+            self.roster.rates.count(request.arrival.tenant, request.arrival.grant, request.rows)
         request.note_session(now, ring, self._random.randrange(1, 1 << 63))
         request.began = request.began or self.births.arrived_at(request)
         self.roster.sessions[request.session] = ring.sessions[request.session] = request

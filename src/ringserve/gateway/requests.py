@@ -18,6 +18,7 @@ from ringserve.gateway.api.text import AnswerText
 from ringserve.gateway.conversation import Conversation
 from ringserve.gateway.copies import Copy
 from ringserve.gateway.explain.account import Account
+from ringserve.gateway.grants import Grant
 from ringserve.gateway.rings import Generation, RingView
 from ringserve.gateway.states import HAS_FOUND_RING, State
 from ringserve.protocol.control import Load
@@ -47,6 +48,7 @@ class Arrival(Struct, frozen=True):
     """For the access log. The core only writes to it."""
     keeps_copy: bool = False
     """The `Ringserve-Copy` header."""
+    grant: Grant = Grant()
 
 
 class KeyState(Enum):

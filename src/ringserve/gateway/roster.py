@@ -1,6 +1,7 @@
 """A gateway's open requests, with their states and sessions, and the ways in which those end."""
 
 from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.grants import Rates
 from ringserve.gateway.instructions import Fail, Instruction, Passed, ToHead
 from ringserve.gateway.questions import Questions
 from ringserve.gateway.requests import Draft, Request
@@ -13,6 +14,7 @@ from ringserve.protocol.usage import Result
 class Roster:
     def __init__(self, questions: Questions, tally: Tally, out: list[Instruction]) -> None:
         self.questions = questions
+        self.rates = Rates()
         self._tally = tally
         self._out = out
         self.requests: dict[int, Request] = {}
@@ -72,6 +74,9 @@ class Roster:
 
     def close(self, request: Request, result: Result) -> None:
         request.note_end()
+        arrival = request.arrival
+        known = arrival.position.end if arrival.position else 0
+        self.rates.count(arrival.tenant, arrival.grant, max(0, request.made - known))
         self.conclude(request, result)
         self.emptied |= request.state in WAITING and request.wanted is not None
         self.move(request, State.CLOSED)

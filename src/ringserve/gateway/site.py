@@ -36,6 +36,7 @@ from ringserve.gateway.arrivals import resuming
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.core import Gateway, stopping
 from ringserve.gateway.explain.entry import MAX_TEXT, Entry
+from ringserve.gateway.grants import Grant
 from ringserve.gateway.instructions import Announce, Begin, Fail, Placed, Text, Tokenize
 from ringserve.gateway.origins import Origins, is_preflight, preflight_headers
 from ringserve.gateway.parse_pool import ParsePool, timed
@@ -376,7 +377,7 @@ class Site:
             # A balancer's probe is no request, so this counts as no error.
             _send_error(connection, ApiError("no_ring", "no ring can answer now"))
         else:
-            connection.respond(200, *self._page(exchange.target))
+            connection.respond(200, *self._page(exchange.target, self._grant(exchange.tenant)))
 
     def _post(self, connection: Connection, exchange: Exchange) -> None:
         tenant = exchange.tenant
@@ -425,6 +426,10 @@ class Site:
     def _share(self, tenant: str) -> Share:
         return self._keys.shares.get(tenant, Share()) if self._keys else Share()
 
+    def _grant(self, tenant: str) -> Grant:
+        """A tenant that has left the file since its request was admitted may use no model."""
+        return self._keys.grants.get(tenant, Grant(models=())) if self._keys else Grant()
+
     def _end_turn(self) -> None:
         self._spent_s = 0
 
@@ -447,10 +452,10 @@ class Site:
         except ApiError as error:
             self._refuse(connection, error.with_traceback(None), tenant)
             return
-        hold = partial(self._hold, exchange, request_bytes)
+        hold, grant = partial(self._hold, exchange, request_bytes), self._grant(tenant)
         client = Reply(connection, arrival, self._bills, hold)
         self._clients[arrival.client] = self.connections[connection] = client
-        self._core.arrived(clock.now(), replace(arrival, waited_s=waited_s))
+        self._core.arrived(clock.now(), replace(arrival, waited_s=waited_s, grant=grant))
         self._act()
 
     def _convert(self, connection: Connection, exchange: Exchange, job: Job | ApiError) -> None:
@@ -476,6 +481,7 @@ class Site:
             self.charge(exchange, exchange.decoded_bytes)
             asked_for = _generation(exchange.headers.get(b"ringserve-generation", b""))
             generation, tokenizer = self._core.router.tokenizer_for(job.model, asked_for)
+            self._grant(exchange.tenant).check(generation, is_named=asked_for is not None)
         except ApiError as error:
             done(0, error.with_traceback(None))
             return
@@ -492,10 +498,11 @@ class Site:
     def _is_healthy(self, path: bytes) -> bool:
         return self._core.healthy if path == HEALTH else self._core.serves(_name_in(path, HEALTH))
 
-    def _page(self, path: bytes) -> tuple[bytes, bytes]:
+    def _page(self, path: bytes, grant: Grant) -> tuple[bytes, bytes]:
         if path == LIVE or _is_health(path):
             return JSON, b'{"status":"ok"}'
-        models = {name: self._describe(load) for name, load in self._core.rings.models.items()}
+        served = self._core.rings.models.items()
+        models = {name: self._describe(load) for name, load in served if grant.allows(name)}
         if path == MODELS:
             ends = {"first_id": next(iter(models), None), "last_id": next(reversed(models), None)}
             page = {"object": "list", "data": list(models.values()), "has_more": False}

@@ -28,6 +28,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.grants import Grant
 from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.sessions import Share
@@ -62,6 +63,9 @@ class Tenant(Struct, frozen=True):
     cache_rows: Annotated[int, Meta(ge=1, le=1 << 48)] | None = None
     monitor: bool = False
     """Its key may read every tenant's lines of the metrics."""
+    models: tuple[str, ...] | None = None
+    tokens_per_minute: Annotated[int, Meta(ge=1, le=1 << 48)] | None = None
+    canaries: bool = False
 
     @property
     def keys(self) -> list[Any]:
@@ -176,8 +180,12 @@ class ApiKeys:
             tenant: Share(entry.weight, entry.sessions or 0, entry.cache_rows or 0)
             for tenant, entry in entries.items()
         }
+        self.grants = {
+            tenant: Grant(entry.models, entry.tokens_per_minute, entry.canaries)
+            for tenant, entry in entries.items()
+        }
         self._tenants = tenants  # After the shares, so that no key is accepted without its limits.
-        in_force = sorted(tenants.items()), self.shares, self.monitors
+        in_force = sorted(tenants.items()), self.shares, self.grants, self.monitors
         self._digest = sha256(msgspec.msgpack.encode(in_force, order="sorted")).digest()
         log.log(logging.INFO if tenants else logging.WARNING, "read %d API keys", len(tenants))
 

@@ -50,6 +50,7 @@ from ringserve.protocol.handshake import Hello
 from ringserve.protocol.lease import LEASE_S
 from ringserve.protocol.marks import Mark, next_term
 from ringserve.protocol.operator import Failure, LoaderToOperator, OperatorToLoader, Progress
+from ringserve.protocol.rates import Debts
 from ringserve.protocol.signing import Signer
 from ringserve.system.errors import RingserveError
 
@@ -157,6 +158,7 @@ class Loader:
         self._nodes = OrderedDict[int, Node]()
         """By link. The one that has been silent for longest comes first."""
         self._asking: dict[int, Node] = {}
+        self._debts = Debts()
         self._recovering: tuple[RingId, ...] = ()
         self._awaited: tuple[RingId, ...] = ()
         self._requests: dict[int, _Request] = {}
@@ -244,6 +246,8 @@ class Loader:
         else:
             self._news |= node.hear(message)
             self._asking[link] = node
+            if isinstance(message, control.GatewayStatus):
+                self._debts.add(now, message.new_debts)
             if node.role == "agent" and node.has(0):
                 self.fleet.caught_up.add(node.name)
 
@@ -550,12 +554,15 @@ class Loader:
         return self._is_timing
 
     def _confirm_nodes(self, now: float) -> None:
-        unix_time = self.unix_time(now)
+        unix_time, debts = self.unix_time(now), self._debts.unpaid(now)
         for node in self._asking.values():
             if node.asked_at is not None:
                 rings = self._recovering if node.role == "gateway" else ()
                 awaited = self._awaited if rings else ()
-                current = control.Current(node.asked_at, rings, unix_time, awaited=awaited)
+                owed = debts if node.role == "gateway" else {}
+                current = control.Current(
+                    node.asked_at, rings, unix_time, awaited=awaited, debts=owed
+                )
                 self._review.messages.append((node.link, current))
                 node.asked_at = None
         self._asking.clear()

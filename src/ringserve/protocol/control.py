@@ -289,6 +289,8 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     fetching: tuple[Fetching, ...] = ()
     lease_s: float | None = None
     """What is left of its lease. None until it has had one."""
+    new_debts: dict[str, float] = {}
+    """By tenant, since its last status: see `protocol.rates`."""
 
 
 class Leave(Struct, frozen=True, tag=True):
@@ -310,6 +312,8 @@ class Current(Struct, frozen=True, tag=True):
     """Those of `recovering` for which nothing is being done: an agent has ended, and may return."""
     lease_s: float = 0
     """A gateway may admit requests for this long after `asked_at`: see `protocol.lease`."""
+    debts: dict[str, float] = {}
+    """For a gateway, by tenant: see `protocol.rates`."""
 
 
 class Hold(Struct, frozen=True, tag=True):

@@ -1,0 +1,88 @@
+"""A key's models, canaries and rate."""
+
+import httpx
+
+from ringserve.gateway.grants import BURST_S, Grant
+from ringserve.proof.local import wait_for
+from ringserve.protocol.control import Current, GatewayStatus
+from tests.faults.scenario import EAST
+from tests.gateway.rig import END, SERVING, Rig, begun, load
+
+PLAIN = Grant(canaries=False)
+SLOW = Grant(tokens_per_minute=60)
+"""A token a second."""
+
+
+def test_a_key_gets_only_its_models_also_by_default_and_by_generation():
+    rig = Rig(load(1, a=SERVING), load(2, name="other", b=SERVING))
+    only = Grant(models=("other",))
+    refused = [rig.ask(grant=only), rig.ask(grant=only, model=None)]
+    refused.append(rig.ask(grant=only, model=None, generation=1))
+    assert [each.code for each in refused] == 3 * ["permission_denied"] and not rig.opens
+    rig.ask(grant=only, model="other")
+    assert [each.ring.generation for each in rig.opens] == [2]
+
+
+def test_only_a_key_with_canaries_may_name_a_held_generation():
+    rig = Rig(load(1, a=SERVING), load(2, share=0.0, b=SERVING))
+    assert rig.ask(generation=2, grant=PLAIN).code == "permission_denied"
+    rig.ask(generation=1, grant=PLAIN)
+    rig.ask(generation=2, grant=Grant(canaries=True))
+    assert [each.ring.generation for each in rig.opens] == [1, 2]
+
+
+def test_any_key_may_resend_what_a_canary_answered():
+    rig = Rig(load(1, a=SERVING), load(2, share=1.0, b=SERVING))
+    rig.ask("hello", grant=PLAIN)
+    rig.give(rig.opens[0], 0, finish=END)
+    name = str(rig.clients[1].heading.id)
+    assert not rig.ask("hello", key=name, generation=2, grant=PLAIN).error
+    assert [each.ring.generation for each in rig.opens] == [2, 2]
+
+
+def test_a_burst_is_refused_past_a_minute_s_tokens_until_the_rate_has_paid_for_it():
+    rig = Rig(load(1, a=SERVING))
+    clients = [rig.ask("one two three", grant=SLOW) for _ in range(40)]
+    rows = len(rig.opens[0].tokens) // 4
+    assert len(rig.opens) == BURST_S // rows + 1
+    error = clients[-1].error
+    assert (error.status, error.code) == (429, "rate_limit_exceeded")
+    assert not rig.ask(tenant="another", grant=SLOW).error
+    rig.wait(error.retry_after_s + 1)
+    assert not rig.ask(grant=SLOW).error
+
+
+def test_the_loader_hears_once_of_each_token_of_a_prompt_and_its_answer():
+    rig = Rig(load(1, a=SERVING))
+    _, opened = begun(rig, 9, grant=SLOW)
+    rig.give(opened, 9, finish=END)
+    rig.wait(5)
+    reported = sum(each.new_debts.get("t", 0) for each in rig.sent[GatewayStatus])
+    assert reported == len(opened.tokens) // 4 + 10
+
+
+def test_other_gateways_tokens_count_but_cut_no_answer_that_is_under_way():
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    client, opened = begun(rig, grant=SLOW)
+    rig.call("from_loader", Current(rig.now, debts={"t": 10 * BURST_S}))
+    assert rig.ask(grant=SLOW).code == "rate_limit_exceeded"
+    rig.call("head_lost", opened.ring.ring)
+    rig.wait(2)
+    assert not client.error and rig.opens[-1].generated == 2
+
+
+def test_gateways_share_a_rate_and_list_only_a_key_s_models(cluster):
+    keys = cluster.root / "keys.toml"
+    keys.write_text('a = { key = "a", tokens_per_minute = 20 }\nb = { key = "b", models = ["x"] }')
+    cluster.up(cluster.plan(EAST), "--gateways", 2, "--api-keys", keys)
+
+    def post(gateway, key, path="/v1/completions", words=1):
+        url, body = cluster.gateways[gateway] + path, {"prompt": "w1 " * words}
+        body |= {"max_tokens": 1} if path != "/tokenize" else {}
+        return httpx.post(url, json=body, headers={"x-api-key": key}, timeout=60)
+
+    assert post(0, "a", words=5000).status_code == 200
+    wait_for(lambda: post(1, "a").headers.get("retry-after") == "60", "the other gateway to hear")
+    assert post(0, "b").status_code == post(0, "b", "/tokenize").status_code == 403
+    listed = (httpx.get(cluster.gateways[0] + "/v1/models", headers={"x-api-key": k}) for k in "ab")
+    assert [len(each.json()["data"]) for each in listed] == [1, 0]
