@@ -7,7 +7,7 @@ test can pick its seeds whatever the runs then draw.
 from dataclasses import dataclass, replace
 
 from ringserve.proof.mix import Mix
-from ringserve.proof.simulator.log_faults import LOST_LOG
+from ringserve.proof.simulator.faults import LOST_LOG
 
 MIX = Mix(prompt=14, answer=8, keyed=0.25, resent=0.2, next_turn=0.4, hung_up=0.1, several=0.1)
 DAY_S = 60

@@ -1,12 +1,10 @@
 """Faults that strike several nodes together, for the runs whose rings have two spare hosts."""
 
-import itertools
-from collections.abc import Callable
 from functools import partial
 
 from ringserve.loader.journal.records import MoveBegan, Record
 from ringserve.proof.simulator.cluster import Cluster
-from ringserve.proof.simulator.faults import LOST_HOST, Injected
+from ringserve.proof.simulator.faults import LOST_HOST, Inject, Injected
 from ringserve.proof.simulator.log_faults import BLACKOUT, LogFaults
 
 TAKEOVER_S = 3
@@ -18,7 +16,7 @@ class CorrelatedFaults(LogFaults):
 
     def __init__(self, cluster: Cluster, *, only_resets: bool) -> None:
         super().__init__(cluster, only_resets=only_resets)
-        kinds: dict[str, Callable[[], Injected]] = {
+        kinds: dict[str, Inject] = {
             "lost rack": self._lose_rack,
             "hung rack": self._hang_rack,
             BLACKOUT: self._cut_power,
@@ -28,7 +26,7 @@ class CorrelatedFaults(LogFaults):
         if not only_resets:
             self._random.shuffle(self._kinds)
             del self._kinds[self._random.randint(0, 8) :]
-            self._kinds += self._random.sample(list(kinds.items()), self._random.randint(1, 3))
+            self._kinds += self._random.sample(list(kinds), self._random.randint(1, 3))
         cluster.store.on_write.append(self._count_moves)
 
     def _count_moves(self, record: Record) -> None:
@@ -51,17 +49,13 @@ class CorrelatedFaults(LogFaults):
         return "stage", host, self._freeze(list(self._cluster.agents[host].stages.values()))
 
     def _ambush_takeover(self) -> None:
-        takeovers = itertools.count()
-
         def strike() -> None:
             if not self.stopped:
                 self._world.reached["second fault in a takeover"] += 1
-                kind = self._random.choice([LOST_HOST, "kill of a loader", "cut", "pause"])
-                self._strike(kind, self._all_kinds[kind])
+                self._strike(self._random.choice([LOST_HOST, "kill of a loader", "cut", "pause"]))
 
-        def written(record: Record) -> None:
-            if isinstance(record, MoveBegan) and record.automatic and not next(takeovers):
-                self._world.after(self._random.uniform(0, TAKEOVER_S), strike)
-
-        self._cluster.store.on_write.append(written)
-        self._strike(LOST_HOST, self._lose_host)
+        self._at_first(
+            lambda record: isinstance(record, MoveBegan) and record.automatic,
+            lambda: self._world.after(self._random.uniform(0, TAKEOVER_S), strike),
+        )
+        self._strike(LOST_HOST)

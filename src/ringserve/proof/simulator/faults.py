@@ -1,7 +1,7 @@
 """Faults and operators' commands, at random. Each fault returns what heals it."""
 
 import itertools
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Literal
 
@@ -22,12 +22,14 @@ from ringserve.protocol.plan.schema import Reload
 
 Role = Literal["loader", "agent", "gateway", "stage", "store"]
 Injected = tuple[Role, str, Action] | None
-"""Whom the fault struck, and what heals it."""
+"""The role and name of the fault's victim, and the function that heals it."""
+Inject = Callable[[], Injected]
 
 LENGTHS_S = (0.05, 0.5, 1.5, 3, 6, 20)
 MOVE_WRITES = 5
 """The most records that one move journals."""
 LOST_HOST = "lost host"
+LOST_LOG = "every copy old or lost"
 NO_LOADER = "restarts with no loader"
 LOST_S = 26
 """Long enough for a standby to take over, and then for the host to wake 20 s late."""
@@ -52,7 +54,7 @@ class Faults:
         self._copied_at = cluster.world.now
         self._old_disks = {name: agent.disk.known for name, agent in cluster.agents.items()}
         ambush = self._ambush_stream
-        kinds: dict[str, Callable[[], Injected]] = {
+        kinds: dict[str, Inject] = {
             "pause": partial(self._pause_host, frozen=False),
             "pause with a frozen clock": partial(self._pause_host, frozen=True),
             "pause of an agent alone": self._pause_agent,
@@ -96,7 +98,7 @@ class Faults:
             kinds["old disk"] = partial(self._kill_agent, disk="old")
             kinds["replaced while paused"] = self._replace_paused
             kinds["replaced while cut off"] = self._replace_cut_off
-        self._all_kinds: dict[str, Callable[[], Injected]] = {
+        self._all_kinds: dict[str, Inject] = {
             **kinds,
             "ambush of a load": self._ambush_load,
             "ambush of a ring": partial(ambush, stops_ring=True, kills_gateway=False),
@@ -106,56 +108,60 @@ class Faults:
             "load whose loaders die": self._load_and_lose_loaders,
         }
         # Runs that each leave out some kinds reach states that a run with all of them rarely does.
-        self._kinds = random.sample(list(kinds.items()), random.randint(3, len(kinds)))
-        self._kinds += [("load", self._load)] * random.randint(0, 2)
-        self._losses: list[tuple[str, Callable[[], Injected]]] = []
+        self._kinds = random.sample(list(kinds), random.randint(3, len(kinds)))
+        self._kinds += ["load"] * random.randint(0, 2)
         if only_resets:
-            self._kinds = [("reset", self._reset)]
+            self._kinds = ["reset"]
         else:
             cluster.site.on_fetch = self._ambush_fetch
 
     def narrow_to(self, *kinds: str) -> None:
-        self._kinds = [(kind, self._all_kinds[kind]) for kind in kinds]
+        self._kinds = list(kinds)
 
     def narrow_to_rollouts(self) -> None:
         """Commands, and the faults that make them fail."""
         amends = ["amend"] * self._random.choice([0, 6])
         self.narrow_to(*IN_ROLLOUTS, "ambush of a load", *["load", "rollback"] * 3, *amends)
-        self._kinds += self._losses
+        self._kinds += [LOST_LOG] * self._may_lose_log
+
+    def _at_first(self, matches: Callable[[Record], bool], action: Action) -> None:
+        """Run `action` once, when the journal next confirms a matching record."""
+        matched = itertools.count()
+        self._cluster.store.on_write.append(
+            lambda record: action() if matches(record) and not next(matched) else None
+        )
 
     def _strike_at_placing(self, kind: str) -> None:
-        placings = itertools.count()
+        self._at_first(
+            lambda record: isinstance(record, RingsMoved) and record.state == RingState.PLACING,
+            partial(self._strike, kind),
+        )
 
-        def written(record: Record) -> None:
-            placing = isinstance(record, RingsMoved) and record.state == RingState.PLACING
-            if placing and not self.stopped and not next(placings):
-                self._strike(kind, self._all_kinds[kind])
-
-        self._cluster.store.on_write.append(written)
-
-    def _ambush_load(self) -> Injected:
+    def _ambush_load(self) -> None:
         """Lose a host just as stages are to start, when a swap has stopped the old ones."""
         self._strike_at_placing(LOST_HOST)
         plan = self._cluster.operator.plan()
         self._cluster.operator.load(replace(plan, reload=Reload("swap", place_s=3)))
-        return None
 
     def start(self, mean_gap_s: float) -> None:
         if self.stopped:
             return
-        self._strike(*self._random.choice(self._kinds))
+        self._strike(self._random.choice(self._kinds))
         gap_s = self._random.expovariate(1 / mean_gap_s)
         self._world.after(gap_s, partial(self.start, mean_gap_s))
 
-    def _strike(self, kind: str, inject: Callable[[], Injected]) -> None:
+    def _strike(self, kind: str, inject: Inject | None = None) -> None:
+        """Inject a fault, and heal it later. By default `kind` draws its own victim."""
+        if self.stopped:
+            return
         world = self._world
-        began_at = self._world.now
+        began_at = world.now
         world.note(f"fault: {kind}")
         if self._world.chance(0.2) and LOADER not in self._cluster.store.unsound():
             self._old_log = self._cluster.store.snapshot()
             self._copied_at = world.now
             self._old_disks = {name: a.disk.known for name, a in self._cluster.agents.items()}
-        if injected := inject():
+        if injected := (inject or self._all_kinds[kind])():
             role, name, undo = injected
             world.reached[kind] += 1
             world.note(f"  on {name}")
@@ -190,6 +196,23 @@ class Faults:
                 process.resume(frozen * (self._world.now - began_at))
 
         return resume
+
+    def _partition(self, some: list[str], others: list[str], noted: Sequence[str] = ()) -> Action:
+        """Cut both directions between two sets of machines, and return what heals that.
+
+        The history gets a `cut` for each `noted` node, besides the fault's own victim.
+        """
+        world, network, began_at = self._world, self._site.network, self._world.now
+        pairs = [*itertools.product(some, others), *itertools.product(others, some)]
+        network.cuts.update(pairs)
+
+        def heal() -> None:
+            network.heal(pairs)
+            for name in noted:
+                role: Role = "gateway" if name in self._cluster.gateways else "agent"
+                world.history.append(Fault(began_at, world.now, "cut", role, name))
+
+        return heal
 
     def _pause(self, role: Role, among: Mapping[str, Process]) -> Injected:
         name = self._random.choice(list(among))
@@ -258,7 +281,7 @@ class Faults:
 
     def _ambush_fetch(self, host: str, key: tuple[RingId, int]) -> None:
         agent = self._cluster.agents[host]
-        kinds: list[tuple[str, Callable[[], Injected]]] = [
+        kinds: list[tuple[str, Inject]] = [
             ("kill of a stage", partial(self._kill_stage, (agent, key))),
             ("pause of a stage", partial(self._pause_stage, (agent, key))),
             ("kill of an agent", partial(self._kill_agent, host=host)),
@@ -289,11 +312,12 @@ class Faults:
             agent.disk.keeper = agent.disk.mark = None
             agent.disk.known = self._old_disks[agent.name] if disk == "old" else None
             self._hurt_copy(f"agent {agent.name}", is_old=disk == "old")
-        return (
-            "agent",
-            agent.name,
-            partial(self._start_agent, agent.name, agent.machine, agent.disk),
-        )
+        return self._down(agent)
+
+    def _down(self, agent: Agent) -> Injected:
+        """The fault of an agent that has been killed: healing starts it on the same disk."""
+        restart = partial(self._start_agent, agent.name, agent.machine, agent.disk)
+        return "agent", agent.name, restart
 
     def _hurt_copy(self, holder: str, *, is_old: bool = False) -> None:
         store = self._cluster.store
@@ -314,29 +338,21 @@ class Faults:
     def _replace_cut_off(self) -> Injected:
         """A gateway and the rest of a ring lose the loader too, and so go on using the old."""
         cluster = self._cluster
-        random = self._random
-        network = self._site.network
         plan = cluster.operator.generations[max(cluster.operator.generations)]
         old, *others = (
             cluster.agents[host] for host in min((r.hosts for r in plan.rings), key=len)
         )
         if not old.alive or LOADER in cluster.store.unsound():
             return None
-        gateway = random.choice(list(self._cluster.gateways))
-        began_at = self._world.now
+        gateway = self._random.choice(list(cluster.gateways))
         island = [old.machine, gateway, *(agent.machine for agent in others)]
-        pairs = [(machine, loader) for machine in island for loader in self._site.loaders]
-        network.cuts.update(pairs := pairs + [(loader, machine) for machine, loader in pairs])
+        bystanders = [gateway, *(agent.name for agent in others)]
+        reconnect = self._partition(island, self._site.loaders, bystanders)
 
         def heal() -> None:
             if self._world.chance(0.5):
                 old.kill()  # It never reports.
-            network.heal(pairs)
-            span = partial(Fault, began_at, self._world.now, "cut")
-            self._world.history += [
-                span("gateway", gateway),
-                *(span("agent", a.name) for a in others),
-            ]
+            reconnect()
 
         return self._replace(old, heal)
 
@@ -364,7 +380,7 @@ class Faults:
             if stops_ring and hosts and not self.stopped:
                 agent = self._random.choice(hosts)
                 self._strike("pause", partial(self._pause_host, frozen=False, agent=agent))
-            if kills_gateway and not self.stopped:
+            if kills_gateway:
                 self._strike("kill of a gateway", partial(self._kill_gateway, name))
 
         name = self._random.choice(list(self._cluster.gateways))
@@ -397,30 +413,22 @@ class Faults:
 
     def _restart_with_no_loader(self) -> Injected:
         """Some nodes are cut off from the loaders, which go on commanding and billing the rest."""
-        cluster, world = self._cluster, self._world
-        nodes: list[tuple[Role, str, str, Callable[[], Injected]]] = [
-            *(
-                ("agent", n, a.machine, partial(self._kill_agent, host=n))
-                for n, a in cluster.agents.items()
-            ),
-            *(("gateway", n, n, partial(self._kill_gateway, n)) for n in cluster.gateways),
-        ]
-        nodes = self._random.sample(nodes, self._random.randint(1, len(nodes)))
-        pairs = [(node[2], loader) for node in nodes for loader in cluster.loaders]
-        self._site.network.cuts.update(pairs := pairs + [pair[::-1] for pair in pairs])
-        began_at = world.now
+        cluster = self._cluster
+        machines = {name: agent.machine for name, agent in cluster.agents.items()}
+        machines |= {name: name for name in cluster.gateways}
+        nodes = self._random.sample(list(machines), self._random.randint(1, len(machines)))
+        heal = self._partition([machines[name] for name in nodes], self._site.loaders, nodes)
 
         def kill_some() -> None:
-            for role, _, _, kill in [] if self.stopped else nodes[:2]:
-                self._strike(f"kill of a cut-off {role}", kill)
+            for name in nodes[:2]:
+                if name in cluster.gateways:
+                    self._strike("kill of a cut-off gateway", partial(self._kill_gateway, name))
+                else:
+                    self._strike("kill of a cut-off agent", partial(self._kill_agent, host=name))
 
         kill_some()
-        world.after(self._random.uniform(3, 15), kill_some)  # Some runs then never meet a loader.
-
-        def heal() -> None:
-            self._site.network.heal(pairs)
-            world.history += (Fault(began_at, world.now, "cut", *node[:2]) for node in nodes)
-
+        # Some of the restarted nodes are killed again before they have met a loader.
+        self._world.after(self._random.uniform(3, 15), kill_some)
         return "loader", "", heal
 
     def _start_loaders(self, *names: str) -> None:
@@ -458,15 +466,15 @@ class Faults:
 
         return role, name, undo
 
-    def _paths_to_hosts(self, agent: Agent) -> list[tuple[str, str]]:
-        others = [other for other in self._site.network.listeners if other != agent.machine]
-        out = [(agent.machine, other) for other in others if other not in self._site.loaders]
-        return out + [path[::-1] for path in out]
+    def _isolate(self, agent: Agent) -> Action:
+        """Cut a host off from the other hosts. It still reaches loaders and gateways."""
+        spared = agent.machine, *self._site.loaders
+        others = [machine for machine in self._site.network.listeners if machine not in spared]
+        return self._partition([agent.machine], others)
 
     def _cut_from_hosts(self) -> Injected:
         agent = self._agent()
-        self._site.network.cuts.update(paths := self._paths_to_hosts(agent))
-        return "agent", agent.name, partial(self._site.network.heal, paths)
+        return "agent", agent.name, self._isolate(agent)
 
     def _drop_large_packets(self) -> Injected:
         agent = self._agent()
@@ -481,15 +489,12 @@ class Faults:
 
     def _lose_bursts(self) -> Injected:
         agent = self._agent()
-        network = self._site.network
-        paths = self._paths_to_hosts(agent)
         over: list[bool] = []
 
         def burst() -> None:
             if not over:
-                network.cuts.update(paths)
                 length_s = self._random.uniform(0.1, 1.2)
-                self._world.after(length_s, partial(network.heal, paths))
+                self._world.after(length_s, self._isolate(agent))
                 self._world.after(length_s + self._random.uniform(0.3, 1.5), burst)
 
         burst()
@@ -538,16 +543,13 @@ class Faults:
         """They die about when the hosts begin to fetch."""
 
         def kill() -> None:
-            for name in () if self.stopped else self._site.loaders:
+            for name in self._site.loaders:
                 self._strike("kill of a loader", partial(self._kill_loader, name))
 
-        additions = itertools.count()
-
-        def written(record: Record) -> None:
-            if isinstance(record, RingsAdded) and not next(additions):
-                self._world.after(self._random.uniform(0, 0.05), kill)
-
-        self._cluster.store.on_write.append(written)
+        self._at_first(
+            lambda record: isinstance(record, RingsAdded),
+            lambda: self._world.after(self._random.uniform(0, 0.05), kill),
+        )
         return self._load()
 
     def _lose_host(self) -> Injected:

@@ -10,10 +10,9 @@ from ringserve.log.holders import LOADER
 from ringserve.proof.history import Fault
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.proof.simulator.copies import EMPTY
-from ringserve.proof.simulator.faults import LOST_HOST, Faults, Injected
+from ringserve.proof.simulator.faults import LOST_HOST, LOST_LOG, Faults, Inject, Injected
 from ringserve.proof.simulator.store import image_of
 
-LOST_LOG = "every copy old or lost"
 ALONE_S = 14
 """Long enough for a takeover, or for a new loader and an unload."""
 BLACKOUT = "site's power lost"
@@ -23,7 +22,7 @@ class LogFaults(Faults):
     def __init__(self, cluster: Cluster, *, only_resets: bool) -> None:
         super().__init__(cluster, only_resets=only_resets)
         self._store = cluster.store
-        kinds: dict[str, Callable[[], Injected]] = {
+        kinds: dict[str, Inject] = {
             "old disk of the loader": partial(self._lose_loaders_disk, is_old=True),
             "empty disk of the loader": partial(self._lose_loaders_disk, is_old=False),
             "old disk of a holder": lambda: self._lose_copy(*self._holders(1), is_old=True),
@@ -42,11 +41,9 @@ class LogFaults(Faults):
             "commit with no holders": self._commit_alone,
             "load beside an island": self._load_beside_island,
         }
-        if self._may_lose_log:
-            self._losses = [(LOST_LOG, self._lose_log)]
         if not only_resets:
-            self._kinds += self._random.sample(list(kinds.items()), self._random.randint(0, 6))
-            self._kinds += self._losses * self._random.randint(1, 4)
+            self._kinds += self._random.sample(list(kinds), self._random.randint(0, 6))
+            self._kinds += [LOST_LOG] * self._may_lose_log * self._random.randint(1, 4)
 
     def _holders(self, count: int) -> list[str]:
         nodes = sorted(self._store.machines.keys() - {LOADER})
@@ -63,7 +60,7 @@ class LogFaults(Faults):
             return None
         agent.kill(silently=True)
         self._cluster.books.lose_records(agent.machine)
-        return "agent", host, partial(self._start_agent, host, agent.machine, agent.disk)
+        return self._down(agent)
 
     def _lose_copy(self, holder: str, *, is_old: bool = False) -> Injected:
         if injected := self._kill_node(holder):
@@ -127,29 +124,16 @@ class LogFaults(Faults):
         for holder in self._holders(3):
             self._strike(LOST_HOST, partial(self._kill_node, holder))
         self._load()
-
-        def put_back() -> None:
-            if not self.stopped:
-                self._strike(kind := "old disk of the loader", self._all_kinds[kind])
-
-        self._world.after(0.5, put_back)
+        self._world.after(0.5, partial(self._strike, "old disk of the loader"))
 
     def _forget_gateway(self, hosts: tuple[str, ...] = ()) -> Injected:
         """It is cut off with these hosts, and may answer on. So a later load must fence it."""
-        cluster, network, began_at = self._cluster, self._site.network, self._world.now
+        cluster = self._cluster
         name = self._random.choice(list(cluster.gateways))
         island = [name, *(cluster.agents[host].machine for host in hosts)]
-        others = [each for each in network.listeners if each not in island]
-        pairs = [(a, b) for a in island for b in (others if hosts else self._site.loaders)]
-        network.cuts.update(pairs := pairs + [pair[::-1] for pair in pairs])
+        others = [each for each in self._site.network.listeners if each not in island]
+        heal = self._partition(island, others if hosts else self._site.loaders, hosts)
         cluster.operator.later(4, partial(cluster.forget, f"gateway {name}"))
-
-        def heal() -> None:
-            network.heal(pairs)
-            self._world.history += (
-                Fault(began_at, self._world.now, "cut", "agent", h) for h in hosts
-            )
-
         return "gateway", name, heal
 
     def _load_beside_island(self) -> None:

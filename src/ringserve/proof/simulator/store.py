@@ -57,7 +57,7 @@ class Store:
         """How many `forget` commands are under way."""
         self.synced = 0
         """The journal's sequence on the loader's disk."""
-        self.on_write: list[Callable[[records.Record], None]] = []
+        self.on_write: list[Callable[[records.Record], object]] = []
         """Called as each entry of the journal is confirmed, before the loader's core hears that."""
         self.on_loss: list[Action] = []
         self._hurt: dict[str, int] = {}

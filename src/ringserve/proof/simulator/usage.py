@@ -115,10 +115,8 @@ class Usage:
         world = self._world
         reports = self._reports + world.random.sample(self._reports, len(self._reports) // 10)
         world.random.shuffle(reports)
-        requests: dict[tuple[int, bytes], Request] = {}
+        requests: dict[tuple[int, bytes], Request] = defaultdict(lambda: Request(0, 0, 0))
         for report in reports:
-            if report[:2] not in requests:
-                requests[report[:2]] = Request(0, 0, 0)
             requests[report[:2]].learn(*report[2:])
         totals: defaultdict[tuple[int, str, str], Counter[int]] = defaultdict(Counter)
         for (generation, _), request in requests.items():
@@ -139,14 +137,10 @@ class Usage:
         for each in stages:
             for layer in self._rings[each.generation, each.ring].stages[each.index].layers:
                 booked[each.generation, layer].update(once=each.rows, again=each.repeated_rows)
+        distinct = self.ran()
         for (generation, layer), counts in booked.items():
-            runs = [
-                row
-                for (of, layers), rows in self._runs.items()
-                if of == generation and layer in layers
-                for row in rows
-            ]
-            ran = len(set(runs)), len(runs) - len(set(runs))
+            once = distinct.get((generation, layer), 0)
+            ran = once, self.runs(generation, layer) - once
             self._world.reached["rows repeated"] += ran[1]
             self._world.require(
                 (counts["once"], counts["again"]) == ran,
