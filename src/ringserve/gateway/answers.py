@@ -6,6 +6,7 @@
 - With an idempotency key nothing leaves until the store has bound the key, and the store's word
   wins over what has been made.
 - A request that may still start over does not stall with its ring while another load is on its way.
+  If it is flex work, it also starts over as soon as its ring drains.
 - A resumed stream is a resend of which nothing leaves until it has reached its client's position.
 """
 
@@ -47,6 +48,8 @@ ANNOUNCE_S = 40.0
 Until then a refusal can be a real HTTP error."""
 MAX_REREADS = 3
 """After more losses with no token between them, reading the same rows again is no advance."""
+SOUND_S = 60.0
+"""Flex work may wait through many losses, so they are forgiven it after this long with none."""
 REFUSALS = {
     "overloaded": "every ring that could take this request is too busy; try again later",
     "draining": "the ring is being drained, and this gateway has not heard of it; "
@@ -176,7 +179,9 @@ class Answers:
                 if session in message.prefill_s:
                     request.note_prefill(now - message.prefill_s[session])
                 made, losses = request.losses
-                if session in advancing and (losses <= MAX_REREADS or made != request.made):
+                is_sound = request.is_flex and now > request.broken_at + SOUND_S
+                is_rereading = losses > MAX_REREADS and made == request.made and not is_sound
+                if session in advancing and not is_rereading:
                     request.advanced_at = now
 
     def ended(self, now: float, message: Ended) -> None:
@@ -214,6 +219,10 @@ class Answers:
         else:
             request.refusals += 1
         request.avoid[ring.id] = now + max(1, message.retry_after_s)
+        if request.is_flex and message.reason == "overloaded":
+            request.await_room(now)
+            self.placer.place(now, request)
+            return
         text = message.why or REFUSALS[message.reason]
         # Clients that were refused together must not all come back together.
         least_s = max(1, math.ceil(message.retry_after_s))
@@ -222,7 +231,9 @@ class Answers:
         is_late = now - request.offered_at >= ring.generation.limits.queue_s
         # A tenant that is at its own limit on some rings may still have room on any other.
         rings = len(ring.generation.rings) if request.arrival.share.is_limited else 0
-        if is_late or request.refusals >= max(MAX_REFUSALS, rings):
+        if request.is_flex and request.fixed is None:
+            self.placer.place(now, request)
+        elif is_late or request.refusals >= max(MAX_REFUSALS, rings):
             self._roster.fail(request, refusal)
         elif message.reason == "draining" and now < request.offered_at + RETURN_S:
             self.placer.place(now, request)  # The news of the drain, and of a new ring, is due.
@@ -292,13 +303,19 @@ class Answers:
                 self._roster.fail(request, error)
             elif error := deadlines.stall(request):
                 may_leave = request.fixed is None and request.state in WAITING
-                if may_leave and deadlines.ring_is_coming(request):
-                    # Its session or its tokens would keep the old ring's drain open.
-                    self._roster.start_over(request)
-                    request.held = True  # It was accepted, so the backlog may not refuse it.
-                    self.placer.place(now, request)
+                if may_leave and (request.is_flex or deadlines.ring_is_coming(request)):
+                    self._start_over(now, request)
                 else:
                     self._roster.fail(request, error)
+            elif request.is_flex and _leaves_drain(request):
+                request.has_restarted |= bool(request.made)
+                self._start_over(now, request)
+
+    def _start_over(self, now: float, request: Request) -> None:
+        """Its session or its tokens would keep the old ring's drain open."""
+        self._roster.start_over(request)
+        request.held = True  # It was accepted, so the backlog may not refuse it.
+        self.placer.place(now, request)
 
     def running(self) -> dict[int, Delivery]:
         """What has been passed on so far, for each client whose request a ring has been given."""
@@ -313,11 +330,11 @@ class Answers:
         return list(self.running().values())
 
     def _announce(self, request: Request) -> None:
-        if request.announced or not request.arrival.ask.stream:
+        if request.announced or not (request.arrival.ask.stream or request.is_flex):
             return
         request.announced = True
         name, label = None, ""
-        if request.ring and request.ring.healthy and not request.must_bind:
+        if request.ring and request.ring.healthy and not (request.must_bind or request.is_flex):
             load = request.ring.generation.load
             request.fixed, name = load.generation, request.completion_id(load)
             request.is_named, label = True, load.label
@@ -349,3 +366,11 @@ class Answers:
         by_token = () if request.arrival.ask.stream else tuple(draft.unsent)
         self._out.append(Text(client, "".join(draft.unsent), made, draft.finish, notes, by_token))
         draft.unsent.clear()
+
+
+def _leaves_drain(request: Request) -> bool:
+    """Whether flex work starts again elsewhere. With a key, another gateway may be answering it."""
+    ring = request.ring
+    if not (ring and ring.leaving) or request.fixed is not None or request.arrival.key:
+        return False
+    return not request.made or (ring.generation.ending and not request.has_restarted)

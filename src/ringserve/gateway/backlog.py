@@ -44,7 +44,7 @@ class Backlog:
     def recount(self, waiting: Iterable[Request]) -> None:
         self._rows.clear()
         for request in waiting:
-            if request.held and request.draft is None:
+            if request.held and request.draft is None and not request.is_flex:
                 self._rows[self._model(request)][request.arrival.tenant] += likely_rows(request)
 
     def _model(self, request: Request) -> str:

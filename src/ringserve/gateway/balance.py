@@ -8,6 +8,7 @@
   Two are random. The third wins a rendezvous hash of its opening, and is favoured a little, so that
   a shared system prompt stays cached.
 - A replay goes ahead of all prompts, so it takes the ring with the fewest rows of other replays.
+- Flex work takes the ring that has the least of it.
 """
 
 from collections.abc import Iterable
@@ -128,6 +129,8 @@ def best(now: float, request: Request, rings: Iterable[RingView]) -> RingView | 
     draw = int.from_bytes(request.nonce[:4])
 
     def cost(ring: RingView) -> tuple[object, ...]:
+        if request.is_flex:
+            return ring.flex_population, _weight(draw, ring)
         if not request.made:
             return not ring.has_room, strain(ring), _weight(draw, ring)
         replays_s = ring.seconds_for(ring.report.replay_rows + ring.unreported_rows)

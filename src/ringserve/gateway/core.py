@@ -150,7 +150,7 @@ class Gateway:
     def _admit(self, now: float, arrival: Arrival) -> None:
         self.answers.arrive(now, arrival)
         request = self.roster.requests.get(arrival.client)
-        if request and not request.conversation.earlier_rows:
+        if request and not (request.conversation.earlier_rows or request.is_flex):
             self.warming.count(self.router.model_of(request), arrival.tenant, arrival.ask)
 
     def hung_up(self, now: float, client: int) -> None:
@@ -442,7 +442,7 @@ class Gateway:
             self._verdicts(),
             tuple(self._unreachable.values()),
             healthy=tuple(view.id for view in self.rings.views.values() if view.healthy),
-            held=sum(request.ring is None for request in self.roster.waiting.values()),
+            held=sum(not (each.ring or each.is_flex) for each in self.roster.waiting.values()),
             api_keys=self.api_keys,
             full=self.saturation.was_full(now),
             lease_s=self.lease_s if self.rings.lease_until > -math.inf else None,

@@ -39,7 +39,8 @@ class Deadlines:
                 text = "the gateway is too busy to tokenize this prompt; try again later"
                 return ApiError("overloaded", text)
         elif draft is None and request.state is not State.LOOKING_UP:
-            if idle_s > self._limits.queue_s and not self.ring_is_coming(request):
+            is_patient = request.is_flex and request.fixed in (None, *self._rings.generations)
+            if idle_s > self._limits.queue_s and not (is_patient or self.ring_is_coming(request)):
                 return self._no_ring(request)
         elif request.question and self._now - request.asked_at > self._limits.queue_s:
             text = "the store cannot bind the Idempotency-Key now; try again, or send none"

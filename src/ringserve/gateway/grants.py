@@ -18,6 +18,8 @@ class Grant(Struct, frozen=True):
     models: tuple[str, ...] | None = None
     tokens_per_minute: int | None = None
     canaries: bool = True
+    flex: bool = False
+    """All of its requests are flex work."""
 
     def allows(self, model: str) -> bool:
         return self.models is None or model in self.models

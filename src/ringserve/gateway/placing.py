@@ -143,7 +143,8 @@ class Placer:
         if request.key_state is KeyState.UNKNOWN:
             self.roster.questions.ask(now, request, chosen.generation.load)
             return State.LOOKING_UP
-        self._check_grant(now, request, chosen.generation)
+        if not self._is_granted(now, request, chosen.generation):
+            return request.await_room(now)
         if not self.births.admit(request, chosen.generation.load):
             return State.NEEDS_HORIZON
         prompt = self._prompt(now, request, chosen.generation)
@@ -151,21 +152,23 @@ class Placer:
             return State.TOKENIZING
         ring = holder(self._rings, request) or self._releases.ring_for(now, request, chosen)
         if ring is None:
-            request.progress_at = now
-            return State.NEEDS_ROOM
+            return request.await_room(now)
         if self.pacing.must_wait(ring.head, request.arrival.client):
             return State.NEEDS_LINK
         self._open(now, request, ring, self._draft_on(ring, request, prompt))
         self._releases.count(ring, request)
         return State.RUNNING
 
-    def _check_grant(self, now: float, request: Request, generation: Generation) -> None:
+    def _is_granted(self, now: float, request: Request, generation: Generation) -> bool:
+        """False if flex work must wait for its tenant's rate. Any other obstacle is raised."""
         arrival, is_resend = request.arrival, request.origin is not None
         arrival.grant.check(generation, is_named=bool(arrival.generation) and not is_resend)
         wait_s = self.roster.rates.wait_s(now, arrival.tenant, arrival.grant, is_resend=is_resend)
-        if wait_s and not request.session:
+        is_over = wait_s > 0 and not request.session
+        if is_over and not request.is_flex:
             text = f"this key may use {arrival.grant.tokens_per_minute:,} tokens a minute"
             raise ApiError("rate_limit_exceeded", text, retry_after_s=wait_s)
+        return not is_over
 
     def _wait_for_ring(self, now: float, request: Request) -> State:
         """Return the request's next state, or raise if too many wait."""
@@ -181,7 +184,8 @@ class Placer:
             if newest and request.key_state is KeyState.UNKNOWN:
                 self.roster.questions.ask(now, request, newest.load)
                 return State.LOOKING_UP
-            self._backlog.join(request)
+            if not request.is_flex:
+                self._backlog.join(request)
             request.held = True
             if request.must_bind:  # Another gateway may bind its key while it waits.
                 request.key_state = KeyState.UNKNOWN
@@ -245,8 +249,11 @@ class Placer:
         if is_holder:
             self._out.append(ToHead(ring.head, Resume(ring.id, request.session, request.id)))
             return
-        ring.unreported_rows += request.rows
-        ring.unreported_sessions += 1
+        if request.is_flex:
+            ring.unreported_flex += 1
+        else:
+            ring.unreported_rows += request.rows
+            ring.unreported_sessions += 1
         known = self._rings.assignment
         message = opening(now, request, draft, known.sequence if known and not ring.leaving else 0)
         self._out.append(ToHead(ring.head, message))

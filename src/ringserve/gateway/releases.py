@@ -27,12 +27,14 @@ class Releases:
         self._queued.clear()
 
     def count(self, ring: RingView, request: Request) -> None:
-        if ring in self._queued:
+        if ring in self._queued and not request.is_flex:
             self._queued[ring][request.arrival.tenant] += request.rows
 
     def ring_for(self, now: float, request: Request, chosen: RingView) -> RingView | None:
         """The router's choice, or an equal ring that has room. None means that it waits."""
         generation = chosen.generation
+        if request.is_flex:
+            return chosen if chosen.flex_population < generation.limits.sessions else None
         has_waited = request.resumed or request.held
         if not has_waited or chosen is request.cached_on or self._has_room(chosen, request):
             return chosen

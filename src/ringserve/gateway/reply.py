@@ -23,6 +23,8 @@ from ringserve.gateway.writers import BODY_PIECE_BYTES, ChoicesWriter, Writer, w
 
 JSON = b"Content-Type: application/json\r\n"
 EVENTS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
+PADDING = b"\n"
+"""Keeps an unstreamed answer alive. JSON may begin with any number of these."""
 KEEP_ALIVE = b": keep-alive\n"
 """Once OpenAI's client has seen an id, it takes a blank line after a comment for an empty event."""
 UNFINISHED, ITS_END = b": \xe2\x80", b"\xa6\n"
@@ -96,9 +98,9 @@ class Reply:
         self.connection = connection
         self.arrival = arrival
         self.heading: Heading | None = None
-        self.streaming = False
+        self.streaming = self.is_padded = False
+        """Its status line has gone: that of a stream, or that of a body which is not yet made."""
         self.label = ""
-        """Its status line has gone, and that of a stream."""
         self.silent_since = 0.0
         """0 if something has been written since the site last looked."""
         self.finished = False
@@ -122,7 +124,10 @@ class Reply:
         return {answer_key(self.arrival.tenant, ask.messages, *ending) for ending in endings}
 
     def announce(self, name: CompletionId | None) -> None:
-        if not self.streaming:
+        if not self.arrival.ask.stream:
+            self.is_padded = True
+            self.connection.begin_response(JSON)
+        elif not self.streaming:
             self.streaming = True
             asked = self.connection.current
             is_python = asked.headers.get(b"x-stainless-lang") == b"python"
@@ -131,7 +136,7 @@ class Reply:
 
     def keep_alive(self) -> None:
         comment = KEEP_ALIVE if self.arrival.ask.event_ids else KEEP_ALIVE + b"\n"
-        self.connection.stream(self._marked(comment))
+        self.connection.stream(PADDING if self.is_padded else self._marked(comment))
 
     def _marked(self, data: bytes, *, is_last: bool = False) -> bytes:
         if not self._marks_cuts:
@@ -157,6 +162,10 @@ class Reply:
             self._writer.chunk(known, position.start, 0, b"")
 
     def fail(self, error: ApiError) -> None:
+        if self.is_padded:  # Clients would take a whole body under a 200 for an answer.
+            self.connection.stream(self._api.error_body(error))
+            self.connection.transport.abort()
+            return
         event = self._ids.label_error(self._api.error_event(error))
         self.connection.end_stream(self._marked(event, is_last=True))
 
@@ -196,7 +205,8 @@ class Reply:
     def _add_body(self, text: Text) -> None:
         assert self.heading
         body, held = self._writer.whole(text)
-        self.connection.begin_response(JSON + _names(self.heading.id, self.label), len(body))
+        if not self.is_padded:
+            self.connection.begin_response(JSON + _names(self.heading.id, self.label), len(body))
         ends = range(BODY_PIECE_BYTES, len(body), BODY_PIECE_BYTES)
         start = 0
         for tokens, alike in groupby(islice(held, len(ends))):

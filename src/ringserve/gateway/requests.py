@@ -196,6 +196,8 @@ class Request:
     is_decoding: bool = False
     """Its session has given a token, and its ring has not broken since."""
     broken_at: float = -math.inf
+    has_restarted: bool = False
+    """It is flex work, and has given up its tokens for newer weights. It does so only once."""
 
     def __post_init__(self) -> None:
         self.id = request_id(self.nonce, self.input_hash, self.born or 0)
@@ -224,6 +226,12 @@ class Request:
         Only a head can apply those, and it applies none to a resumed request.
         """
         self.resumed |= not self.arrival.share.is_limited
+
+    def await_room(self, now: float) -> State:
+        """That is no stall, and flex work may do it for any time."""
+        self.progress_at = now
+        self.advanced_at = now if self.is_flex else self.advanced_at
+        return State.NEEDS_ROOM
 
     def avoids(self, now: float, ring: RingView) -> bool:
         return self.avoid.get(ring.id, now) > now
@@ -331,6 +339,10 @@ class Request:
         return Delivery(*fields)
 
     @property
+    def is_flex(self) -> bool:
+        return self.arrival.ask.flex
+
+    @property
     def must_bind(self) -> bool:
         return self.key_state in (KeyState.UNKNOWN, KeyState.FREE)
 
@@ -346,7 +358,9 @@ class Request:
     @property
     def begun(self) -> bool:
         """Whether it has an answer under way, here or at another gateway."""
-        return bool(self.made or self.origin or (self.announced and self.draft))
+        return bool(
+            self.made or self.origin or (self.announced and self.draft and not self.is_flex)
+        )
 
     @property
     def may_be_resend(self) -> bool:
@@ -387,6 +401,7 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
         conversation=request.conversation.key,
         later_turn=request.conversation.earlier_rows > 0,
         resumed=request.resumed,
+        flex=request.is_flex,
         waited_s=max(0, now - request.token_at),
         began=began,
         age_s=max(0, began - request.born_at(draft.generation.load)) + CLOSE_S,

@@ -164,6 +164,7 @@ class RingView:
     sessions: dict[int, "Request"] = field(default_factory=dict)
     unreported_rows: int = 0
     unreported_sessions: int = 0
+    unreported_flex: int = 0
     """What this gateway has sent since the report, so that a burst does not all go one way."""
     shut_at: int | None = None
     """The assignment that was in force here when its head said that it had closed to that."""
@@ -193,6 +194,10 @@ class RingView:
         return self.report.running + self.report.waiting + self.unreported_sessions
 
     @property
+    def flex_population(self) -> int:
+        return self.report.flex_running + self.report.flex_waiting + self.unreported_flex
+
+    @property
     def wait_s(self) -> float:
         return self.report.wait_s + self.seconds_for(self.unreported_rows)
 
@@ -213,7 +218,7 @@ class RingView:
         self.heard_at = now
         self.expected = report.recovering
         self.unreported_rows = 0
-        self.unreported_sessions = 0
+        self.unreported_sessions = self.unreported_flex = 0
         if report.recovering and not self.unused:
             self.generation.recovering_at = self.generation.mending_at = now
         if self.state == RingState.DRAINING and report.tokens_left:

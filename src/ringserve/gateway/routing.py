@@ -69,6 +69,8 @@ class Router:
         return self._any_ring(now, request)
 
     def turn_ended(self, now: float, request: Request, draft: Draft) -> None:
+        if request.is_flex:
+            return
         # An answer's last token has not been run, so the cache lacks its row.
         self.homes.note(request.conversation.key, draft.last_ring.id, request.rows - 1)
         own = draft.generation
@@ -132,11 +134,11 @@ class Router:
         if draft and draft.tokens and (ring := self._within(now, request, draft.generation)):
             return ring
         pool = self._pool_for(request)
-        if not pool.rings:
+        if not (pool.rings or request.is_flex):
             draining = self._draining(self.model_of(request))
             fitting = (each for each in draining if self._drains.fits_in_drain(now, request, each))
             return best(now, request, fitting)
-        if draft:
+        if draft or request.is_flex:
             return best(now, request, pool.rings)
         ring, request.away_from_cache = pool.pick(request.conversation, self.homes)
         if old := self._draining_home(now, request, ring):
@@ -196,7 +198,7 @@ class Router:
         if not self._rings.holds(generation):
             return None
         pool = self._generation_pool(generation)
-        if pool.rings and not request.draft:
+        if pool.rings and not (request.draft or request.is_flex):
             picked, request.away_from_cache = pool.pick(request.conversation, self.homes)
             return picked
         ring = best(now, request, pool.rings)

@@ -72,6 +72,8 @@ STRANGERS_BYTES = 32 << 20
 """What requests that have shown no key may hold. It is apart from the tenants' budget."""
 USUAL_HEAD_BYTES = 8 << 10
 """Each connection may hold this much of an unfinished head, whatever strangers hold."""
+FLEX_SHARE = 0.25
+"""Of the gateway's connections and of its memory, flex requests hold at most this much."""
 LOGPROB_BYTES = 80
 USUAL_TOKENS = 4096
 MOST_LOGPROBS = 700_000
@@ -130,6 +132,9 @@ class Site:
         self._memory = Budget(BUDGET_BYTES)
         self._strangers = Budget(STRANGERS_BYTES)
         self._busy_connections = Budget(max_connections)
+        self._flex = Budget(int(FLEX_SHARE * BUDGET_BYTES))
+        self._flex_bytes: dict[int, int] = {}
+        """What each client holds of that."""
         self.parse_pool = ParsePool(lambda tenant: self._share(tenant).weight)
         self._memo = Memo()
         self._parsing: dict[Exchange, tuple[Connection, float]] = {}
@@ -255,7 +260,8 @@ class Site:
     def keep_streams_alive(self, now: float) -> None:
         for client in self._clients.values():
             client.silent_since = client.silent_since or self._kept_alive_at
-            is_due = client.streaming and now - client.silent_since > KEEP_ALIVE_S
+            is_open = client.streaming or (client.is_padded and not client.heading)
+            is_due = is_open and now - client.silent_since > KEEP_ALIVE_S
             if is_due and not client.connection.blocked:
                 client.keep_alive()
                 client.silent_since = now
@@ -299,7 +305,7 @@ class Site:
                 client.fail(error)
             else:
                 client.connection.transport.abort()  # Its length shows that the body is cut.
-        elif client.streaming:
+        elif client.streaming or client.is_padded:
             self._core.tally.refused(clock.now(), instruction.generation, tenant, error)
             self._log(error, {"tenant": tenant})
             client.fail(error)
@@ -333,6 +339,7 @@ class Site:
     def _dismiss(self, client: Reply) -> None:
         self.connections[client.connection] = None
         del self._clients[client.arrival.client]
+        self._flex.give_back(client.arrival.tenant, self._flex_bytes.pop(client.arrival.client, 0))
         self.parse_pool.drop(client.arrival.tenant, client)
         if client.heading and (answers := client.answers):
             for answer in answers:
@@ -449,6 +456,11 @@ class Site:
             request_bytes = exchange.charged_bytes
             if size := _logprob_bytes(arrival.ask):
                 self.charge(exchange, size)
+            if arrival.ask.flex or self._grant(tenant).flex:
+                arrival = replace(arrival, ask=replace(arrival.ask, flex=True))
+                size = max(exchange.charged_bytes, BUDGET_BYTES // self._max_connections)
+                self._flex.take(tenant, size)
+                self._flex_bytes[arrival.client] = size
         except ApiError as error:
             self._refuse(connection, error.with_traceback(None), tenant)
             return

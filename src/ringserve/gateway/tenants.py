@@ -21,7 +21,7 @@ from dataclasses import dataclass
 from hashlib import sha256
 from itertools import pairwise
 from pathlib import Path
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
@@ -61,6 +61,7 @@ class Tenant(Struct, frozen=True):
     weight: Annotated[float, Meta(ge=0.001, le=1000)] = 1.0
     sessions: Annotated[int, Meta(ge=1, le=1 << 31)] | None = None
     cache_rows: Annotated[int, Meta(ge=1, le=1 << 48)] | None = None
+    tier: Literal["default", "flex"] = "default"
     monitor: bool = False
     """Its key may read every tenant's lines of the metrics."""
     models: tuple[str, ...] | None = None
@@ -181,7 +182,9 @@ class ApiKeys:
             for tenant, entry in entries.items()
         }
         self.grants = {
-            tenant: Grant(entry.models, entry.tokens_per_minute, entry.canaries)
+            tenant: Grant(
+                entry.models, entry.tokens_per_minute, entry.canaries, entry.tier == "flex"
+            )
             for tenant, entry in entries.items()
         }
         self._tenants = tenants  # After the shares, so that no key is accepted without its limits.

@@ -55,7 +55,11 @@ class Admission:
         session.deadline = session.token_due = now - request.waited_s + allowed_s
         if len(work.sessions) >= MAX_SESSIONS:
             return 1
-        if session.priority is Priority.FLEX:
+        if session.is_flex:
+            session.deadline = now - request.age_s  # So one that was moved keeps its place.
+            most = min(limits.sessions, MAX_SESSIONS // 2)
+            return None if work.flex.sessions < most else 1
+        if session.priority is Priority.WARM:
             fits = len(session.tokens) - session.borrowed_rows < work.quota.free_rows
             return None if fits and work.tenants.warming.sessions < MOST_WARMING else 1
         if request.generated or request.purpose == "trial":

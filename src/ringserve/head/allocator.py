@@ -40,6 +40,7 @@ class Right(IntEnum):
     """How strong a session's claim on the cache is."""
 
     FLEX = auto()
+    WARM = auto()
     USUAL = auto()
     TURN = auto()
     """The session has stood still for long without blocks."""
@@ -59,6 +60,7 @@ class Allocator:
         room: Room,
         queues: Queues,
         tenants: Tenants,
+        flex: Tenants,
         pace: Pace,
     ) -> None:
         self._cache = cache
@@ -66,6 +68,7 @@ class Allocator:
         self._room = room
         self._queues = queues
         self._tenants = tenants
+        self._flex = flex
         self._pace = pace
         self.readers = Readers()
         self.seats = Pool(0, MAX_SESSIONS)
@@ -96,7 +99,7 @@ class Allocator:
         if session.sent > session.reached:  # It has got further than before, so it needs no turn.
             session.reached = session.sent
             session.silent_since = max(session.silent_since, session.read_at)
-        self.preemptions += session.priority is not Priority.FLEX
+        self.preemptions += session.priority < Priority.WARM
         self.stop(session, State.PREEMPTED)
 
     def rest(self, session: Session) -> None:
@@ -125,7 +128,7 @@ class Allocator:
             self.estimate(session)
             self._room.forecast.add(session)
             if session.ending.count:
-                session.priority = Priority.PREEMPTED
+                session.hasten(Priority.PREEMPTED)
             self._queues.move(session, State.RESTING if session.rests else State.WAITING)
 
     def make_room(self) -> None:
@@ -141,6 +144,8 @@ class Allocator:
                 return  # Blocks will come free when their rows are back.
         if self._cache.held > self.most_held:
             self._free(lambda: self._cache.held - self.most_held, Right.FIRST_TURN)
+        if self._room.holds_flex:
+            self._free(self._room.flex_excess, Right.WARM)
         effort = Effort()
         for session in [each for each in self.turns if each.state is State.WAITING]:
             if effort.is_spent or not self.start(session):
@@ -172,7 +177,8 @@ class Allocator:
                 self.give_turn(session, session.unsent_rows)
 
     def give_turn(self, session: Session, rows: int) -> None:
-        self.turns.setdefault(session, self._turn_s(rows))
+        if not session.is_flex:
+            self.turns.setdefault(session, self._turn_s(rows))
 
     def was_read(self, session: Session) -> None:
         """Some of a waiting session's rows have left."""
@@ -186,7 +192,7 @@ class Allocator:
 
     def swap(self, choices: Iterable[Session], still_s: float) -> bool:
         """Have a request's choices that are ahead give their blocks to those that it waits for."""
-        running = (each for each in choices if each.state is not State.CLOSED)
+        running = (each for each in choices if each.state is not State.CLOSED and not each.is_flex)
         ordered = sorted(running, key=lambda each: each.ending.count)
         behind = [each for each in ordered if each.ending.count == ordered[0].ending.count]
         ahead = [each for each in ordered[len(behind) :] if each.state in STREAMING]
@@ -213,18 +219,18 @@ class Allocator:
         """The sessions that hold blocks by a weaker right than this."""
         rights = (
             (self._right(session, within_share=is_within), session)
-            for tenant in (self._tenants.warming, *self._tenants)
+            for tenant in (*self._flex, self._tenants.warming, *self._tenants)
             for is_within in [self._is_within_share(tenant)]
             for session in tenant.started
         )
         return [each for each in rights if each[0] < below]
 
     def _is_within_share(self, tenant: Tenant) -> bool:
-        return tenant is not self._tenants.warming and self._room.holds_its_share_at_most(tenant)
+        return tenant in self._tenants and self._room.holds_its_share_at_most(tenant)
 
     def _right(self, session: Session, *, within_share: bool) -> Right:
-        if session.priority is Priority.FLEX:
-            return Right.FLEX
+        if session.priority >= Priority.WARM:
+            return Right.FLEX if session.is_flex else Right.WARM
         if session is next(iter(self.turns), None):
             return Right.FIRST_TURN
         if within_share:
@@ -245,7 +251,7 @@ class Allocator:
 
         while True:
             weakest: list[tuple[Right, Session]] = []
-            for tenant in (self._tenants.warming, *self._tenants):
+            for tenant in (*self._flex, self._tenants.warming, *self._tenants):
                 holders = line(tenant, self._is_within_share(tenant))
                 while holders and holders[-1][1] not in tenant.started:
                     holders.pop()
@@ -313,9 +319,18 @@ class Allocator:
     def _take_room(self, session: Session, prefix: Sequence[int]) -> bool:
         """Preempt whoever must give way to this session. Return whether it has room already."""
         kv, room = self._cache, self._room
-        is_client = session.priority is not Priority.FLEX
+        if session.is_flex:
+            return room.has_spare(session)
+        is_client = session.priority < Priority.WARM
         right = self._right(session, within_share=is_client and room.is_within_share(session))
+
+        def lacking() -> int:
+            """Preempting frees blocks, and evicts none, so the prefix stays."""
+            return kv.lacking(session, prefix) - (kv.reach - kv.size)
+
         if right <= Right.USUAL:
+            if room.holds_flex:
+                self._free(lacking, Right.WARM)
             # What a preempted session frees is meant for another.
             is_spoken_for = (
                 any(each.state is State.PREEMPTED for each in self._leaving) and self.turns
@@ -325,11 +340,6 @@ class Allocator:
             for warming in list(self._tenants.warming.started) if is_client else ():
                 self.preempt(warming)
             return False
-
-        def lacking() -> int:
-            """Preempting frees blocks, and evicts none, so the prefix stays."""
-            return kv.lacking(session, prefix) - (kv.reach - kv.size)
-
         if lacking() > 0:
             givers = [*self._leaving, *(each for _, each in self._holders(right))]
             # Otherwise, whoever it preempted would wait with it, and gain it nothing.

@@ -1,7 +1,7 @@
 """Chooses whose rows go in a step. The scheduler has chosen when it leaves, and its size."""
 
 import bisect
-from itertools import accumulate
+from itertools import accumulate, islice
 from operator import attrgetter
 
 from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
@@ -59,6 +59,17 @@ class Batcher:
             self._queues.move(session, State.DECODING)
         return spans
 
+    def take_spare(self, rows: float) -> tuple[list[Span], float]:
+        """Take the rows of the flex answers that have waited longest. Say how many are left."""
+        spans: list[Span] = []
+        for session in list(islice(self._queues.spare, int(rows))):
+            if rows < 1 or not self._fits(session, MAX_STEP_ROWS):
+                break
+            spans.append(span := self._take(session, session.unsent_rows, Lane.PREFILL))
+            rows -= self._pace.plain_rows(*span)
+            self._queues.move(session, State.PREFILLED)
+        return spans, rows
+
     def _fits(self, session: Session, rows: int) -> bool:
         return session.unsent_rows <= rows and len(session.attachment) <= self.attachment_room
 
@@ -102,7 +113,8 @@ class Batcher:
             return False
         if session.started:
             return session.lane == lane or session.returned == session.sent
-        if session.tenant.is_slowed and session.refusable:
+        tenant = session.tenant
+        if tenant.is_at_its_limit if session.is_flex else tenant.is_slowed and session.refusable:
             return False
         session.lacks_room = not shortage.lets_pass(session)
         return not session.lacks_room

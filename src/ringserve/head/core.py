@@ -16,7 +16,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from ringserve.head import closing, survey
+from ringserve.head import closing, flex, survey
 from ringserve.head.epoch import Epoch
 from ringserve.head.mirroring import Room
 from ringserve.head.outbox import Outbox
@@ -290,7 +290,7 @@ class Head:
             epoch.work.regulator.prefill_use(now),
             epoch.work.pace.recompute_s,
         )
-        return self._service.mirrors.orders(standbys, epoch.work.sessions.values(), room, now)
+        return self._service.mirrors.orders(standbys, epoch.work.room.sessions, room, now)
 
     def take_transfers(self) -> Sequence[Transfer]:
         epoch = self.epoch
@@ -353,6 +353,8 @@ class Head:
             self._close_epoch()  # No stage has the batches, and they have not come back.
         elif epoch.serves:
             self._service.tick(served_s, now, in_flight=bool(epoch.in_flight))
+            if self.closing.drained_s:
+                flex.unstarve(epoch.work, self._service.served_s)
             is_slow = bool(epoch.work.pace.budget.costs.slow_stages)
             self._seemed_slow = is_slow or (self._seemed_slow and self._service.is_empty)
             idle_s = SLOW_PROBE_S if is_slow else IDLE_PROBE_S

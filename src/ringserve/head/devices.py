@@ -23,8 +23,9 @@ class Devices:
     def __init__(self) -> None:
         self.waiting = Waiting()
         """The replay and chat classes."""
+        self.warming = Waiting()
         self.flex = Waiting()
-        """The sessions that get only the time and the room that those leave."""
+        """Each of these classes gets only the time and the room that those before it leave."""
         self.doors: dict[str, Door] = {}
         self.heads: dict[Tenants, Pace] = {}
         self.tokens = Rate()

@@ -135,10 +135,11 @@ class Epoch:
         self._count(step, 1)
         away = (each.size for epoch in epochs for each in epoch._steps[step.lane])
         step.largest = max(away, key=pace.cost.of)
-        if step.lane is Lane.PREFILL:
+        if step.lane is Lane.PREFILL and not step.spans[0][0].is_flex:
             rows = pace.cost.plain_rows(step.largest)
             step.expected_s = pace.budget.transit_s(rows, pace.load) / pace.budget.slowness
-        elif not step.is_microbatch:  # Prefill that replays hold up says nothing about the next.
+        elif step.lane is Lane.DECODE and not step.is_microbatch:
+            # Prefill that replays hold up says nothing about the next.
             for each in (each for epoch in epochs for each in epoch._steps[Lane.PREFILL]):
                 each.expected_s = 0
         if not step.is_microbatch:

@@ -86,7 +86,7 @@ class CacheForecast:
         self.stale, self._fresh_s = False, len(sessions) / SESSIONS_PER_S
 
     def add(self, session: Session) -> None:
-        if not self.stale:
+        if not (self.stale or session.is_flex):
             session.expected_rows = self.curve(session)
             self._total_for(session)[:] += session.expected_rows
 

@@ -90,7 +90,7 @@ class Group(Whole):
         if not self._given:  # Otherwise the count is settled, or no row may be reused.
             name_lenders(readers)
         for session in readers:
-            session.priority = Priority.REPLAY if self._given else first.priority
+            session.hasten(Priority.REPLAY if self._given else first.priority)
             session.deadline, session.token_due = first.deadline, first.token_due
             self._add(session)
         return True
@@ -130,15 +130,15 @@ class Group(Whole):
         follower = self._session(number, served_s, follows=True)
         follower.share_digests(digests, reader.digest(len(digests) - 1))
         self._work.allocator.estimate(follower)
-        follower.token_due = reader.token_due
+        follower.deadline, follower.token_due = reader.deadline, reader.token_due
         self._add(follower)
         self._await(-1)
         return follower
 
     def _await(self, more: int) -> None:
         if more:
-            tenants = self._work.tenants
-            tenants.await_choices(tenants.named(self.request.tenant, self.request.share), more)
+            tenants = self._work.tenants_for(flex=self.request.flex)
+            tenants.await_choices(self._work.tenant_of(self.request), more)
 
     def _readers(self, served_s: float) -> list[Session]:
         """Return a new session for each prompt that has rows left to run."""
@@ -184,7 +184,7 @@ class Group(Whole):
             self._await(len(unopened))
             unopened.clear()
             if session.state is not State.CLOSED:
-                self._work.tenants.give_up_seats(session)
+                self._work.tenants_for(flex=session.is_flex).give_up_seats(session)
 
     def messages(self, now: float) -> Iterator[Tokens]:
         """The entries whose turn has come."""
@@ -240,8 +240,7 @@ class Group(Whole):
             text=made.tail,
             waited_s=0 if follows else self.request.waited_s,
         )
-        tenant = self._work.tenants.named(request.tenant, request.share)
-        session = Session(self.gateway, request, tenant, served_s)
+        session = Session(self.gateway, request, self._work.tenant_of(request), served_s)
         force_setattr(request, "tokens", b"")  # The session has its own copy.
         first = number - number % choices.n
         unscored = len(prompt) - 1 - scores
@@ -253,12 +252,12 @@ class Group(Whole):
         session.is_under_way = follows or self._given > 0
         if follows:
             session.resumed = False  # Or all of them would go ahead of other tenants' prompts.
-            session.priority = min(session.priority, Priority.PREEMPTED)
+            session.hasten(min(session.priority, Priority.PREEMPTED))
         return session
 
     def _add(self, session: Session) -> None:
         # The tenant may have been new when the session was made.
-        session.tenant = self._work.tenants.named(self.request.tenant, self.request.share)
+        session.tenant = self._work.tenant_of(self.request)
         self._work.add(session)
         self.sessions.append(session)
 

@@ -42,7 +42,7 @@ class Readers:
         return session.runs_first is not session
 
     def add(self, session: Session) -> None:
-        if not session.group and session.priority is not Priority.FLEX:
+        if not session.group and session.priority < Priority.WARM:
             marks = _marks(session, max(session.sent, session.lent_rows))
             own = (each for each in marks if self._by_mark.setdefault(each, session) is session)
             self._marks[session] = [*{*self._marks.get(session, ()), *own}]

@@ -28,6 +28,7 @@ class Queues:
         self._in_state: dict[State, dict[Session, None]] = {state: {} for state in State}
         self.ready = self._in_state[State.READY]
         self.catching_up = self._in_state[State.CATCHING_UP]
+        self.spare = self._in_state[State.SPARE]
         self.needs_block = self._in_state[State.NEEDS_BLOCK]
         self.streams = 0
         """How many sessions are `STREAMING`."""
@@ -39,14 +40,16 @@ class Queues:
 
     @property
     def waiting(self) -> list[Session]:
-        """The same, without flex work."""
-        return [each for each in self.queued if each.priority is not Priority.FLEX]
+        """The same, without warming and flex work."""
+        return [each for each in self.queued if each.priority < Priority.WARM]
 
     def has_queued(self, session: Session) -> bool:
         return session.state in AWAITS_PREFILL and session in self._in_state[session.state]
 
     def waiting_for(self, session: Session) -> Waiting:
-        return self.devices.flex if session.priority is Priority.FLEX else self.devices.waiting
+        if session.priority < Priority.WARM:
+            return self.devices.waiting
+        return self.devices.flex if session.is_flex else self.devices.warming
 
     def join(self, devices: Devices) -> None:
         for session in self.queued:
@@ -61,6 +64,8 @@ class Queues:
 
     def move(self, session: Session, state: State) -> None:
         before = session.state
+        if session.priority is Priority.FLEX and state in (State.READY, State.CATCHING_UP):
+            state = State.SPARE
         assert state in LIFE[before], f"a session went from {before.name} to {state.name}"
         session.state = state
         self._in_state[before].pop(session, None)
@@ -74,9 +79,9 @@ class Queues:
         elif before in AWAITS_PREFILL:
             self.waiting_for(session).remove(session)
         elif state in AWAITS_PREFILL:
-            self._enqueue(session)
+            self.enqueue(session)
 
-    def _enqueue(self, session: Session) -> None:
+    def enqueue(self, session: Session) -> None:
         if session.priority is Priority.REPLAY:
             silent_at = session.silent_since + self.unserved_s
             session.deadline = silent_at + REPLAY_ROW_S * session.unsent_rows
@@ -94,5 +99,5 @@ class Queues:
             assert session.started == (state not in (State.WAITING, State.RESTING))
             assert state is State.PREEMPTED or (state in sent_all) == (not session.unsent_rows)
         assert self.streams == sum(session.state in STREAMING for session in sessions)
-        self.devices.waiting.check_invariants()
-        self.devices.flex.check_invariants()
+        for waiting in (self.devices.waiting, self.devices.warming, self.devices.flex):
+            waiting.check_invariants()

@@ -5,7 +5,7 @@
   found that every stage has memory for them. No epoch carries a session's rows before that is so.
 - Running answers keep their blocks and their room to grow, whatever the quota. New prompts wait.
   Answers are preempted only if they would leave another generation no room for even one session,
-  or for a tenant within its share.
+  or for a tenant within its share. Flex work asks only for what no other session needs.
 """
 
 import math
@@ -45,7 +45,7 @@ class Quota:
         self._cache = cache
         self._room = room
         self._forecast = room.forecast
-        self._sessions = sessions
+        self._all_sessions, self._sessions = sessions, room.sessions
         self._filling = Rate()
         self._taken = 0
         self._is_shared = False
@@ -103,7 +103,7 @@ class Quota:
     @property
     def free_rows(self) -> int:
         """What the cache could hold beyond its sessions' needs, if idle blocks gave way."""
-        return max(0, self._cache.reach - self._cache.held - self._waiting()) * BLOCK_ROWS
+        return max(0, self._cache.reach - self._room.held - self._waiting()) * BLOCK_ROWS
 
     def _target(self, quota: int, most_held: int, owned: int, *, serving: bool) -> int:
         if quota == self._cache.whole_size:
@@ -114,22 +114,25 @@ class Quota:
         running = min(owned, needs[Need.GROWTH])
         # Answers that find no block to grow into preempt the newest of them.
         running = min(running, most_held)
-        return max(rounded, soonest, running, needs[Need.HELD], min(quota, max(needs)))
+        held = len(self._cache.pool.withheld) + self._cache.held
+        return max(rounded, soonest, running, held, min(quota, max(needs)))
 
     def _demand(self, blocks_per_s: float) -> Demand:
         cache = self._cache
         needs = self._needs()
-        headroom = needs[-1] + int(cache.whole_size * LEAST_HEADROOM + blocks_per_s * HEADROOM_S)
-        busy = needs[-1] + math.ceil(blocks_per_s * AHEAD_S)
+        flex = (len(s.tokens) for s in self._all_sessions if s.is_flex and not s.blocks)
+        used = needs[-1] + cache.held - self._room.held + blocks_for(max(flex, default=0))
+        headroom = used + int(cache.whole_size * LEAST_HEADROOM + blocks_per_s * HEADROOM_S)
+        busy = used + math.ceil(blocks_per_s * AHEAD_S)
         idle = (busy + count for count in cache.idle_within(IDLE_AGES_S))
         return tuple(min(n, cache.whole_size) for n in accumulate((*needs, headroom, *idle), max))
 
     def _needs(self) -> Demand:
         """One for each `Need`. They count what a draining placement keeps on the same stages."""
-        cache = self._cache
+        cache, held = self._cache, self._room.held
         if self._forecast.stale:
-            self._forecast.refresh(self._sessions, cache.held * BLOCK_ROWS)
-        grown = max(cache.held, blocks_for(int(self._forecast.running_peak_rows)))
+            self._forecast.refresh(self._sessions, held * BLOCK_ROWS)
+        grown = max(held, blocks_for(int(self._forecast.running_peak_rows)))
         rows = 0
         for each in self._sessions:
             if each.most_rows > rows:
@@ -138,7 +141,7 @@ class Quota:
         most = grown + self._waiting()
         # A tenant's blocks count a shared prefix once for each session.
         shares = max(longest, min(most, self._room.blocks_within_shares()))
-        needs = longest, shares, cache.held, grown, most
+        needs = longest, shares, held, grown, most
         return tuple(len(cache.pool.withheld) + each for each in needs)
 
     def _waiting(self) -> int:

@@ -25,17 +25,21 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
     if work.queues.streams and gap_s < min(pace.lap_s, pace.budget.target_s):
         # That use is of a looser target, while the plan's own is missed already.
         used = Use(max(used.share, min(pace.lap_s / gap_s, MOST_USED)), used.bottleneck)
+    sessions, held = work.room.sessions, work.room.held
+    flex_running = sum(len(tenant.started) for tenant in work.flex)
     blocks = max(1, work.cache.most_quota, work.cache.held)
-    cache_used = work.cache.held / blocks
+    cache_used = held / blocks
     cache_needed = min(1, work.room.needed_rows() / BLOCK_ROWS / blocks)
-    sessions_used = len(work.sessions) / service.limits.sessions
+    sessions_used = len(sessions) / service.limits.sessions
     uses = used, Use(cache_needed, ("cache", 0)), Use(sessions_used, ("sessions", 0))
     most_used = max(uses, key=attrgetter("share"))
     link_rows_s = enumerate(costs.links_row_s)
     return replace(
         report,
-        running=len(work.sessions) - waiting,
+        running=len(sessions) - waiting,
         waiting=waiting,
+        flex_running=flex_running,
+        flex_waiting=work.flex.sessions - flex_running,
         replaying=len(replays),
         replay_rows=sum(session.unsent_rows for session in replays),
         tokens_left=max((each.tokens_left for each in work.sessions.values()), default=0),
@@ -45,13 +49,13 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
         rows_per_s=pace.prefill_rows_per_s / weight,
         spare_rows_per_s=(1 - work.regulator.prefill_use(now)) * pace.prefill_rows_per_s / weight,
         cache_used=cache_used,
-        held_rows=work.cache.held * BLOCK_ROWS,
+        held_rows=held * BLOCK_ROWS,
         tokens_per_s=tokens_per_s,
         capacity_used=most_used.share,
         bottleneck=most_used.bottleneck,
         link_bytes_per_s=tuple((i, row_bytes / s) for i, s in link_rows_s if s),
         free_cache_rows=work.quota.free_rows,
-        mirrored=service.mirrors.share(work.sessions.values()),
+        mirrored=service.mirrors.share(sessions),
         host_cache=work.tier.use,
         slow_stages=costs.slow_stages,
     )

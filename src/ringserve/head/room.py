@@ -5,10 +5,10 @@
   beyond its share preempted. Shares are of the whole cache, with what a draining head keeps of it.
   While generations share a device's memory, they are of all those caches together.
 - The forecast is costly, so it is consulted only if the sessions' worst case would not fit.
+- Flex work is in no forecast and no share. To all other sessions, its blocks count as free.
 """
 
 import math
-from collections.abc import Collection
 
 from ringserve.head.cache import KvCache
 from ringserve.head.forecast import CacheForecast
@@ -18,31 +18,64 @@ from ringserve.rows import BLOCK_ROWS, blocks_for
 
 NEXT_BLOCKS = 3
 """For a session's last, partly full block, and its tokens until the quota has followed."""
+FLEX_SHARE = 0.75
+"""Flex work starts while it holds less than this of what others leave. The rest lets answers grow,
+and lets a prompt start without waiting for a preempted session's rows to return."""
 
 
 class Room:
     """Answers questions, and changes nothing. `Allocator` gives out and takes back the blocks."""
 
-    def __init__(self, cache: KvCache, tenants: Tenants, sessions: Collection[Session]) -> None:
-        """`sessions` is a live view of those that are open."""
+    def __init__(self, cache: KvCache, tenants: Tenants, flex: Tenants) -> None:
         self.forecast = CacheForecast()
         self._cache = cache
         self._tenants = tenants
-        self._sessions = sessions
+        self._flex = flex
+        self.sessions: dict[Session, None] = {}
+        """Those that are open, but for flex work."""
         self._most_rows = 0
         """What the sessions would need if every answer reached its `max_tokens`."""
 
     def add(self, session: Session) -> None:
-        self._most_rows += session.most_rows
-        self.forecast.add(session)
+        if not session.is_flex:
+            self.sessions[session] = None
+            self._most_rows += session.most_rows
+            self.forecast.add(session)
 
     def remove(self, session: Session) -> None:
-        self._most_rows -= session.most_rows
-        self.forecast.remove(session)
+        if not session.is_flex:
+            del self.sessions[session]
+            self._most_rows -= session.most_rows
+            self.forecast.remove(session)
+
+    @property
+    def held(self) -> int:
+        """The blocks that are in use, but for about those that only flex work uses."""
+        flex = (each for tenant in self._flex for each in tenant.started)
+        own = sum(len(each.blocks) - each.borrowed_rows // BLOCK_ROWS for each in flex)
+        return max(0, self._cache.held - own) if self.sessions or not self._flex else 0
+
+    @property
+    def holds_flex(self) -> bool:
+        return any(tenant.started for tenant in self._flex)
+
+    def flex_excess(self) -> int:
+        """The blocks that flex work must give up, for each other session to have its next one."""
+        return self._cache.held + len(self.sessions) - self._cache.size
+
+    def has_spare(self, flex: Session) -> bool:
+        """Whether the others leave room for one more flex session."""
+        cache = self._cache
+        free = cache.reach - cache.held - blocks_for(len(flex.tokens) - flex.borrowed_rows)
+        if free < len(self.sessions) + cache.reach - cache.size:
+            return False
+        if free >= (1 - FLEX_SHARE) * cache.reach or not self.holds_flex:
+            return True
+        return free >= (1 - FLEX_SHARE) * (cache.reach - self.held)
 
     def will_fit(self, new: Session, steps: float) -> bool:
         """Whether a new session could start, once the streams have had `steps` more tokens."""
-        is_first = not (self._sessions or self._cache.pool.withheld)
+        is_first = not (self.sessions or self._cache.pool.withheld)
         if is_first or not self._may_fill(new) or self.is_within_share(new, new=True):
             return True
         peak_rows = self.forecast.peak_rows_after(self.forecast.curve(new), steps)
@@ -50,7 +83,7 @@ class Room:
 
     def would_overflow(self, session: Session) -> bool:
         """Whether the answers are expected to outgrow the cache, if this one starts now."""
-        if not self._cache.held or not self._may_fill():
+        if not self._may_fill() or not self.held:
             return False
         return self.forecast.peak_rows(self.forecast.curve(session)) > self._cache_rows
 
@@ -70,9 +103,7 @@ class Room:
 
     def needed_rows(self) -> float:
         """What the running answers hold, or will hold as they grow if that could fill the cache."""
-        return max(
-            self._cache.held * BLOCK_ROWS, self._may_fill() * self.forecast.running_peak_rows
-        )
+        return max(self.held * BLOCK_ROWS, self._may_fill() * self.forecast.running_peak_rows)
 
     def weighted_blocks(self, tenant: Tenant, more: int = 0) -> float:
         held = tenant.blocks + self._others.blocks[tenant.name]
@@ -113,11 +144,11 @@ class Room:
         if self._most_rows + (new.most_rows if new else 0) <= self._cache_rows:
             return False
         if self.forecast.stale:
-            self.forecast.refresh(self._sessions, self._cache.held * BLOCK_ROWS)
+            self.forecast.refresh(self.sessions, self.held * BLOCK_ROWS)
         return True
 
     def check_invariants(self) -> None:
-        assert self._most_rows == sum(session.most_rows for session in self._sessions)
+        assert self._most_rows == sum(session.most_rows for session in self.sessions)
 
 
 class Shortage:

@@ -9,11 +9,13 @@ between. Every stage pauses prefill for decode, so none needs a forecast. The or
 4. Replays, while they are few or every tenant has some. They go in the decode lane, and so pass
    the prefill in the ring. Many replays carry their generation's streams, in place of microbatches.
 5. The front of the queue, while the ring holds no more prefill than keeps it busy.
+6. Flex work, while that queue is empty.
 """
 
 import math
 from collections.abc import Sequence
 
+from ringserve.head import flex
 from ringserve.head.core import Head
 from ringserve.head.devices import Devices
 from ringserve.head.epoch import Epoch, NewBatch, Step
@@ -109,9 +111,9 @@ class Scheduler:
 
     def _prefill(self, epochs: list[Epoch], flying_rows: float, now: float) -> list[NewBatch]:
         devices = self._devices
-        waiting = devices.waiting or devices.flex
+        waiting = devices.waiting or devices.warming
         if not waiting:
-            return []
+            return flex.next_step(epochs, flying_rows, now)
         for epoch, last in self._in_turn(epochs):
             pace = epoch.work.pace
             pace.size_prefill(waiting.rows, flying_rows)

@@ -116,7 +116,7 @@ class Service:
             why = f"the prompts have {sum(choices.lengths)} tokens, and your cache_rows is {most}"
             self._tell(group, "too_large", why=f"{why}; send fewer in each request")
         elif is_new and not has_memory_for(request.tenant, self._groups.values()):
-            self.totals.refused += 1
+            self.totals.refused += not request.flex
             self._tell(group, "overloaded", 1)
         elif group.open(self.served_s, lambda first: self._admits(first, now)):
             self._groups[group.id] = group
@@ -131,7 +131,7 @@ class Service:
         return True
 
     def _refuse(self, session: Session, retry_after_s: float) -> None:
-        self.totals.refused += session.request.purpose == "client"
+        self.totals.refused += session.request.purpose == "client" and not session.is_flex
         self._tell(session.whole, "overloaded", retry_after_s)
 
     def _tell(
@@ -195,13 +195,14 @@ class Service:
         """Find blocks for the streams. A head that has handed over keeps no session without any."""
         work = self.work
         work.allocator.make_room()
-        for session in [each for each in work.devices.flex if each.attempt and not each.started]:
+        for session in [each for each in work.devices.warming if each.attempt and not each.started]:
             if not work.queues.has_queued(session):
                 continue
             work.close(session)  # A client has taken its blocks.
             self._refuse(session, 1)
         if work.tenants.is_draining:
-            for whole in _wholes(each for each in work.queues.waiting if not each.started):
+            flex = (each for each in work.sessions.values() if each.is_flex)
+            for whole in _wholes([*flex, *(s for s in work.queues.waiting if not s.started)]):
                 self._tell(whole, "lost")
                 self._close(whole)
 
@@ -214,7 +215,7 @@ class Service:
 
     def _note_conversation(self, session: Session) -> None:
         key = session.request.conversation
-        if key:
+        if key and not session.request.flex:
             recent = self.conversations
             recent[key] = self.new_conversations[key] = len(session.tokens)
             recent.move_to_end(key)
@@ -250,7 +251,8 @@ class Service:
         since, self._progress_at = self._progress_at, self.served_s
         # The rows that bring room may all be those of the head before.
         awaits_room = work.handover.predecessor_sessions and not in_flight
-        if self.totals.rows_done == self._progress_rows and not awaits_room:
+        has_moved = self.totals.rows_done != self._progress_rows or awaits_room
+        if not has_moved and in_flight:
             return
         self._progress_rows = self.totals.rows_done
         silent: defaultdict[int, list[int]] = defaultdict(list)
@@ -262,10 +264,11 @@ class Service:
             each for each in work.queues.waiting if each.has_begun and each.silent_since < long_ago
         }
         for session in work.sessions.values():
-            if session.made == session.progress_mark:
+            # Flex work may wait for any time, while other generations have the devices.
+            if session.made == session.progress_mark and (has_moved or session.is_flex):
                 whole = session.whole
                 silent[whole.gateway].append(whole.id)
-                if session.read_at >= since or session in in_line:
+                if session.read_at >= since or session in in_line or session.is_flex:
                     advancing[whole.gateway].append(whole.id)
                 if session.first_sent_at is not None:
                     prefill_s[whole.gateway].setdefault(whole.id, now - session.first_sent_at)
@@ -368,7 +371,7 @@ class Service:
                     message.prefill_s[session.id] = now - session.first_sent_at
             if session.state is State.PREFILLED or index == session.request.generated:
                 self._begin_stream(session, index, now)
-            elif finish and now > session.token_due:
+            elif finish and now > session.token_due and not session.request.flex:
                 work.devices.misses.add(1, now)
             due = min(max(session.token_due, now - MOST_LEAD_S), now + MOST_LEAD_S)
             session.token_due = due + gaps_s[session.tenant]
@@ -383,14 +386,14 @@ class Service:
             rows = rows_of(flight.spans)
             self.totals.rows_done += rows
             self.totals.tokens.add(made, now)
-            work.devices.tokens.add(made, now)
+            work.devices.tokens.add(made * (not flight.spans[0][0].is_flex), now)
             self.totals.prompt_rows.add(rows - made, now)
         return outgrown
 
     def _begin_stream(self, session: Session, index: int, now: float) -> None:
         """Take the token that follows a prefill, which is not the first after a preemption."""
         self.work.allocator.readers.remove(session)
-        if not index and session.request.purpose == "client":
+        if not index and session.request.purpose == "client" and not session.request.flex:
             self.work.devices.first_tokens.add(1, now)
             self.work.devices.misses.add(now > session.token_due, now)
         session.token_due = now

@@ -50,8 +50,10 @@ class Priority(IntEnum):
     """It can have its first token in time."""
     LATE = 3
     """It cannot, so it lets others pass."""
-    FLEX = 4
-    """It gets only the time and the room that all others leave, to fill the prefix cache."""
+    WARM = 4
+    """It gets only the time and the room that those leave, to fill the prefix cache."""
+    FLEX = 5
+    """Its client has asked for what all others leave. No loss or preemption changes that."""
 
 
 @dataclass(eq=False, slots=True)
@@ -81,6 +83,15 @@ class Tenant:
     @property
     def is_slowed(self) -> bool:
         return self.speed < 1
+
+    @property
+    def is_at_its_limit(self) -> bool:
+        """Flex sessions are held to the tenant's limits as they start, so that none is refused."""
+        share = self.share
+        return (
+            0 < share.sessions <= len(self.started)
+            or 0 < share.cache_rows <= self.blocks * BLOCK_ROWS
+        )
 
 
 @dataclass(eq=False, slots=True)
@@ -191,8 +202,8 @@ class Session(Whole):
 
         # Its place among the sessions that wait for prefill.
         self.priority = Priority.REPLAY if request.generated else Priority.PROMPT
-        if request.purpose == "warm":
-            self.priority = Priority.FLEX
+        if request.purpose == "warm" or request.flex:
+            self.priority = Priority.FLEX if request.flex else Priority.WARM
         self.silent_since = served_s - request.waited_s
         """When it last had a token, or else reached its gateway, by the clock of `opened_at`."""
         self.read_at = -math.inf
@@ -213,6 +224,13 @@ class Session(Whole):
     @property
     def whole(self) -> Whole:
         return self.group or self
+
+    @property
+    def is_flex(self) -> bool:
+        return self.priority is Priority.FLEX
+
+    def hasten(self, priority: Priority) -> None:
+        self.priority = self.priority if self.is_flex else priority
 
     @property
     def reusable_rows(self) -> int:

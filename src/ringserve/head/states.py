@@ -2,7 +2,8 @@
 
     NEW -> WAITING -> PREFILL -> PREFILLED -> READY <-> DECODING -> CLOSED
 
-That is the usual life. The other states come with a loss or a full cache.
+That is the usual life. The other states come with a loss or a full cache. A flex session goes
+between SPARE and PREFILLED instead of READY and DECODING.
 Only `queues.Queues.move` changes a session's state, and it checks `LIFE`.
 """
 
@@ -24,6 +25,8 @@ class State(IntEnum):
     """The session's newest token is on its way round."""
     CATCHING_UP = auto()
     """After a loss, the session lacks so few rows that they go ahead of everything."""
+    SPARE = auto()
+    """The session is flex work that would be `READY` or `CATCHING_UP`. It waits for spare time."""
     NEEDS_BLOCK = auto()
     """The session has filled its last block, and none is free yet."""
     PREEMPTED = auto()
@@ -36,17 +39,18 @@ class State(IntEnum):
 
 _S = State
 _STOPPED = {_S.PREEMPTED, _S.CLOSED}
-_REWOUND = {_S.PREFILL, _S.CATCHING_UP, _S.NEEDS_BLOCK}
+_REWOUND = {_S.PREFILL, _S.CATCHING_UP, _S.SPARE, _S.NEEDS_BLOCK}
 _HAS_TOKEN = {_S.READY, _S.NEEDS_BLOCK}
 
 LIFE: dict[State, set[State]] = {
     _S.NEW: {_S.WAITING},
     _S.WAITING: {_S.PREFILL, _S.RESTING, _S.CLOSED},
-    _S.PREFILL: {_S.PREFILLED, _S.CATCHING_UP} | _STOPPED,
+    _S.PREFILL: {_S.PREFILLED, _S.CATCHING_UP, _S.SPARE} | _STOPPED,
     _S.PREFILLED: _HAS_TOKEN | _REWOUND | _STOPPED,
     _S.READY: {_S.DECODING, _S.CATCHING_UP} | _STOPPED,
     _S.DECODING: _HAS_TOKEN | _REWOUND | _STOPPED,
     _S.CATCHING_UP: {_S.DECODING} | _REWOUND | _STOPPED,
+    _S.SPARE: {_S.PREFILLED} | _REWOUND | _STOPPED,
     _S.NEEDS_BLOCK: {_S.READY} | _REWOUND | _STOPPED,
     _S.PREEMPTED: {_S.WAITING, _S.RESTING, _S.CLOSED},
     _S.RESTING: {_S.WAITING, _S.CLOSED},

@@ -52,6 +52,9 @@ class Tenants:
     def __iter__(self) -> Iterator[Tenant]:
         return iter(self._by_name.values())
 
+    def __contains__(self, tenant: Tenant) -> bool:
+        return self._by_name.get(tenant.name) is tenant
+
     def on_ring(self, name: str) -> list[Tenant]:
         """What counts against a tenant's own limits."""
         return [each._by_name[name] for each in (self, *self.beside) if name in each._by_name]

@@ -24,7 +24,7 @@ from ringserve.head.queues import Queues
 from ringserve.head.quota import Quota
 from ringserve.head.regulator import Regulator
 from ringserve.head.room import Room
-from ringserve.head.session import Priority, Session
+from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.states import State
 from ringserve.head.tenants import Tenants
 from ringserve.head.tier.mover import SPILL_BLOCKS, Mover
@@ -57,10 +57,12 @@ class Work:
         self.sessions: dict[int, Session] = {}
         """Those that are not closed."""
         self.tenants = tenants = Tenants()
+        self.flex = Tenants()
+        """The tenants of flex work, which is apart from their other sessions."""
         self.queues = queues = Queues(tenants, pace)
         self.regulator = Regulator(queues, tenants, pace)
-        self.room = room = Room(cache, tenants, self.sessions.values())
-        self.allocator = Allocator(cache, self.tier, room, queues, tenants, pace)
+        self.room = room = Room(cache, tenants, self.flex)
+        self.allocator = Allocator(cache, self.tier, room, queues, tenants, self.flex, pace)
         self.batcher = Batcher(queues, self.allocator, room, pace)
         self.quota = Quota(cache, room, self.sessions.values())
         self.handover = Handover(cache, self.allocator, self.sessions.values())
@@ -77,11 +79,15 @@ class Work:
         if devices is not self.devices:
             self.queues.join(devices)
 
+    def tenants_for(self, *, flex: bool) -> Tenants:
+        return self.flex if flex else self.tenants
+
+    def tenant_of(self, request: Open) -> Tenant:
+        return self.tenants_for(flex=request.flex).named(request.tenant, request.share)
+
     def prepare(self, gateway: int, request: Open, served_s: float) -> Session:
         """Make a session for admission to judge. It holds nothing until `add`."""
-        tenant = self.tenants.warming
-        if request.purpose != "warm":
-            tenant = self.tenants.named(request.tenant, request.share)
+        tenant = self.tenants.warming if request.purpose == "warm" else self.tenant_of(request)
         session = Session(gateway, request, tenant, served_s)
         self.allocator.estimate(session)
         self.allocator.readers.find_lender(session)
@@ -89,12 +95,12 @@ class Work:
 
     def add(self, session: Session) -> None:
         self.sessions[session.id] = session
-        self.tenants.add(session)
+        self.tenants_for(flex=session.is_flex).add(session)
         self.room.add(session)
         self.queues.move(session, State.WAITING)
         self.allocator.readers.add(session)
         is_nearly_whole = session.resumed and session.unsent_rows <= CATCH_UP_ROWS
-        may_start = is_nearly_whole and session.runs_first is session
+        may_start = is_nearly_whole and session.runs_first is session and not session.is_flex
         if may_start and self.allocator.start(session) and not session.is_fetching:
             self.queues.move(session, State.CATCHING_UP)
 
@@ -103,13 +109,27 @@ class Work:
         del self.sessions[session.id]
         self.room.remove(session)
         self.allocator.stop(session, State.CLOSED)
-        self.tenants.remove(session)
+        self.tenants_for(flex=session.is_flex).remove(session)
+
+    def promote(self, session: Session, tenant: Tenant, served_s: float) -> None:
+        """Make a flex session that has no row in flight an ordinary one of this tenant."""
+        if session.started:
+            self.allocator.preempt(session)
+        self.devices.flex.remove(session)
+        self.flex.remove(session)
+        session.tenant, session.priority = tenant, Priority.PREEMPTED
+        session.lender, session.lent_rows, session.lacks_room = None, 0, False
+        session.resumed = session.is_under_way = True
+        session.silent_since = served_s
+        self.tenants.add(session)
+        self.room.add(session)
+        self.queues.enqueue(session)
 
     def continue_with(self, session: Session, token: int) -> None:
         """Take a token that does not end its answer."""
         session.tokens.append(token)
         session.tenant.tokens += 1
-        self.regulator.gaps += 1
+        self.regulator.gaps += session.priority is not Priority.FLEX
         if session.state is State.PREEMPTED:
             self.allocator.release_if_settled(session)
         elif not (session.returned % BLOCK_ROWS or self.cache.grow(session)):
@@ -138,7 +158,7 @@ class Work:
             self.queues.move(session, State.CATCHING_UP)
         else:
             if session.ending.count:
-                session.priority = Priority.REPLAY
+                session.hasten(Priority.REPLAY)
             self.queues.move(session, State.PREFILL)
 
     def rows_returned(self, session: Session, end: int) -> None:
@@ -196,9 +216,10 @@ class Work:
         away = set(in_flight) | self.tier.fetching
         holders = {session for session in self.sessions.values() if session.started} | away
         assert away == {session for session in holders if session.returned < session.sent}
-        seats = self.tenants.awaited + sum(session.seats for session in self.sessions.values())
-        tenants = self.tenants.warming, *self.tenants
-        assert seats == self.tenants.sessions == sum(each.sessions for each in tenants)
+        for tenants in (self.tenants, self.flex):
+            own = (s for s in self.sessions.values() if s.is_flex == (tenants is self.flex))
+            seats = tenants.awaited + sum(session.seats for session in own)
+            assert seats == tenants.sessions == sum(t.sessions for t in (tenants.warming, *tenants))
         self.queues.check_invariants()
         self.allocator.check_invariants(holders)
         self.room.check_invariants()

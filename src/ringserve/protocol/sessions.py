@@ -101,6 +101,8 @@ class Open(Struct, frozen=True, tag=True):
     """No sending of the request has run a row longer ago than this."""
     later_turn: bool = False
     """Its conversation has an earlier answer. An overloaded head refuses first turns first."""
+    flex: bool = False
+    """It waits, and gets only the time and the cache that other sessions leave."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -299,6 +301,9 @@ class RingReport(Struct, frozen=True, tag=True):
     """The time since a heartbeat last came back, if one is overdue."""
     held_rows: int = 0
     """The cache of the running sessions, which other rings would have to read to replay them."""
+    flex_running: int = 0
+    flex_waiting: int = 0
+    """Flex sessions with and without blocks. No figure of the ring's load counts them."""
 
 
 GatewayToHead = Open | Resume | Cancel | Confirm | Wrote | Refused

@@ -92,6 +92,8 @@ class ChoiceEncoder(Encoder):
             "model": heading.model,
             "system_fingerprint": f"generation-{heading.id.generation}",
         }
+        if self._ask.flex:
+            fields["service_tier"] = "flex"
         if heading.drawn_seed is not None:
             fields["seed"] = heading.drawn_seed
         return b"{%b," % _fields(fields)

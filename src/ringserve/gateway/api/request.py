@@ -159,6 +159,8 @@ class Ask(Struct, frozen=True):
     translation: Translation | None = None
     copy: str = ""
     """The client's copy of the stream that it resumes: see `gateway.copies`."""
+    flex: bool = False
+    """It waits instead of being refused, and yields to all other work."""
 
     @property
     def chat(self) -> bool:
@@ -336,6 +338,7 @@ def ask_of(body: ChatBody, is_chat: bool, fields: dict[str, Raw]) -> Ask:
         labels_hash=labels_hash(fields),
         copy=body.ringserve_copy or "",
         session=label_hash(fields, "session_id"),
+        flex=bytes(fields.get("service_tier", b"")) == b'"flex"',
     )
 
 

@@ -70,6 +70,7 @@ class ResponsesEncoder(BlockEncoder):
             b'{%b,"object":"response","created_at":%d,"error":null,"store":false,'
             b'"previous_response_id":null,"truncation":"disabled",%b,'
         ) % (heading.names(), created, ask.translation.repeated)
+        self._opening += b'"service_tier":"flex",' * ask.flex
         self._request = heading.id.request.hex().encode()
         self._items: list[bytes] = []
         self._text = bytearray()
