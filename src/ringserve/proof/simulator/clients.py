@@ -16,6 +16,8 @@ RETURNING_SHARE = 0.25
 CONTEXTS = 6
 CONTEXT_WORDS = 66
 """In that share of runs, most prompts start with one of these, which together outgrow a device."""
+FLEX_SHARES = 0, 0, 0.2, 0.7
+"""Each run has one of these shares of flex requests."""
 Messages = list[dict[str, str]]
 
 
@@ -32,6 +34,7 @@ class Clients:
         draw = Random(f"contexts {world.seed}")
         count = CONTEXTS * (draw.random() < RETURNING_SHARE)
         self._contexts = [text(draw, CONTEXT_WORDS) for _ in range(count)]
+        self._draw, self._flex_share = draw, draw.choice(FLEX_SHARES)
 
     def start(self, per_s: float) -> None:
         random = self._world.random
@@ -55,7 +58,10 @@ class Clients:
     def _ask(self, tenant: str, model: str, messages: Messages) -> None:
         world = self._world
         key = f"key-{world.random.getrandbits(64):x}" if world.chance(self._mix.keyed) else None
-        self._send(tenant, messages, self._mix.body(world.random, model, messages), key)
+        body = self._mix.body(world.random, model, messages)
+        if self._draw.random() < self._flex_share:
+            body = {**body, "service_tier": "flex"}
+        self._send(tenant, messages, body, key)
 
     def _send(
         self,
