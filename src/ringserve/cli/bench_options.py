@@ -93,11 +93,13 @@ def change(text: str) -> tuple[float, Speeds]:
 
 def add_traffic(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("traffic (each workload has its own defaults)").add_argument
-    add("--rate", type=_positive, help="output tokens a second, of all shards; cell: a ring")
+    add("--rate", type=_amount, help="output tokens a second, of all shards; cell: a ring")
     add("--mix", choices=MIXES, default="chat", help="the lengths and arrivals of conversations")
     add("--trace", type=Path, metavar="FILE", help="replay this, at --rate or at its own speed")
     add("--small-tenant", type=_amount, metavar="N", help="add one with N small requests a second")
     add("--sessions", type=_count, help="how many closed loops")
+    add("--flex", type=_count, help="how many closed loops of flex work, beside the rest")
+    add("--jump", action="store_true", help="chat begins with the window, at once at its full rate")
     add("--agents", type=_count, help="how many coding agents; it selects the long profile")
     add("--prompt-tokens", type=_count, help="a closed loop's mean prompt")
     add("--answer-tokens", type=_count, help="a closed loop's mean answer")
@@ -205,9 +207,13 @@ def settings_from(args: argparse.Namespace) -> Settings:
         defaults |= workloads.FLEET_PROBE
     # Other shards cannot hear when the reload ends, so a sharded run keeps a fixed window.
     is_open = not (args.window or args.fault or args.shard[1] > 1)
-    if is_open and args.workload in ("chat", "agents") and (args.reload or args.reload_plan):
+    if (
+        is_open
+        and args.workload in ("chat", "agents", "flex")
+        and (args.reload or args.reload_plan)
+    ):
         defaults |= workloads.WHOLE_RELOAD
-        if args.workload == "chat":
+        if args.workload != "agents":
             defaults["warm"] = workloads.CHAT_RELOAD_WARM_S
     if args.workload == "overload":
         defaults["rate"] = workloads.OVERLOAD_RATE * (args.rings or 1) / args.slow
@@ -230,8 +236,9 @@ def settings_from(args: argparse.Namespace) -> Settings:
     for name, value in defaults.items():
         if getattr(args, name) is None:
             setattr(args, name, value)
-    if not (args.rate or args.agents or (args.prompt_tokens and args.answer_tokens)):
-        raise RingserveError("--sessions needs --prompt-tokens and --answer-tokens here")
+    has_loops = args.flex or not (args.rate or args.agents)
+    if has_loops and not (args.prompt_tokens and args.answer_tokens):
+        raise RingserveError("closed loops need --prompt-tokens and --answer-tokens here")
     if args.url and args.small_tenant and len(args.api_key) < 2:
         raise RingserveError("a small tenant needs an --api-key of its own, after the others")
     setup = None if args.url else _setup(args)
@@ -249,10 +256,12 @@ def settings_from(args: argparse.Namespace) -> Settings:
         trace=str(args.trace.resolve()) if args.trace else "",
         small_per_s=args.small_tenant,
         agents=args.agents,
+        flex=args.flex,
+        jumps=args.jump,
         crowds=tuple(scenes.crowds(args.scene, args.warm)) if args.scene else (),
         retries=max((scenes.SCENES[name].retries for name in args.scene), default=0),
     )
-    loops = traffic.sessions + traffic.agents
+    loops = traffic.sessions + traffic.agents + traffic.flex
     wanted = traffic.rate / TOKENS_PER_PROCESS + loops / SESSIONS_PER_PROCESS
     return Settings(
         workload=args.workload,

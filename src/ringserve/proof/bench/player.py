@@ -18,7 +18,7 @@ import numpy as np
 import numpy.typing as npt
 import uvloop
 
-from ringserve.head.schedule.mixes import MIXES
+from ringserve.head.schedule.mixes import MEAN_TURNS, MIXES
 from ringserve.proof import client
 from ringserve.proof.bench import traffic as generate
 from ringserve.proof.bench.progress import say
@@ -27,6 +27,7 @@ from ringserve.proof.bench.record import (
     MOMENT_S,
     SMALL_TENANT,
     UNFINISHED,
+    Crowd,
     Load,
     Request,
     Traffic,
@@ -42,6 +43,8 @@ PATIENCE_S = 900
 """Under a flood, a stream may rightly wait for minutes. The run's tail ends the wait anyway."""
 RETRY_S = 1
 """A closed loop waits this long after a failure, or it would spin on refusals."""
+JUMP_S = 10
+"""For this long after a jump, first turns make up for the later turns that are yet to come."""
 READ_AT_ONCE = 2
 """How many agents' first contexts a process sends at a time. Two keep a ring busy."""
 
@@ -145,7 +148,7 @@ class _Player:
                 self._start(self._open_conversations())
             if self._traffic.small_per_s and part.first == 0:
                 self._start(self._ask_as_small_tenant())
-            for number in range(part.first, self._traffic.sessions, part.step):
+            for number in range(part.first, self._traffic.sessions + self._traffic.flex, part.step):
                 self._start(self._loop(number))
             for agent, first in firsts.items():
                 self._start(self._work_as(agent, first))
@@ -192,7 +195,11 @@ class _Player:
             chat = TraceTraffic(traffic.seed, Path(traffic.trace))
         else:
             chat = generate.ChatTraffic(traffic.seed, MIXES[traffic.mix])
-        arrivals = enumerate(generate.crowded(chat.arrivals(traffic.rate), traffic.crowds))
+        times = generate.crowded(chat.arrivals(traffic.rate), traffic.crowds)
+        if traffic.jumps:
+            crowd = Crowd(0, JUMP_S, MEAN_TURNS)
+            times = (traffic.warm_s + at for at in generate.crowded(times, [crowd]))
+        arrivals = enumerate(times)
         for number, due in itertools.islice(arrivals, self._part.first, None, self._part.step):
             conversation = chat.conversation(number)
             await asyncio.sleep(due - self._now())
@@ -236,12 +243,14 @@ class _Player:
             exchange = await self._ask(history, turn, due, tenant, previous_tokens)
 
     async def _loop(self, number: int) -> None:
-        traffic = self._traffic
+        traffic, tenant = self._traffic, self._part.tenant(number)
         await asyncio.sleep(-self._now())
         for turn in generate.unique_turns(
             traffic.seed, number, traffic.prompt_tokens, traffic.answer_tokens
         ):
-            if _error(await self._ask([], turn, self._now(), self._part.tenant(number))):
+            if _error(
+                await self._ask([], turn, self._now(), tenant, flex=number >= traffic.sessions)
+            ):
                 await asyncio.sleep(RETRY_S)
 
     async def _ask_as_small_tenant(self) -> None:
@@ -258,17 +267,21 @@ class _Player:
         due: float,
         tenant: int,
         previous_tokens: int = 0,
+        *,
+        flex: bool = False,
     ) -> Exchange:
         part = self._part
         messages = [*history, {"role": "user", "content": turn.user}]
         body = generate.request_body(part.model, messages, turn.answer_tokens)
         if self._traffic.running_usage:
             body["stream_options"]["continuous_usage_stats"] = True
+        if flex:
+            body["service_tier"] = "flex"
         api_key = part.keys[tenant] if part.keys else ""
         for left in range(self._traffic.retries, -1, -1):
             call = Stream(client.Request(self._rng.choice(part.urls), body, api_key=api_key))
             self._progress.open += 1
-            self._scored_open += self._scored(due)
+            self._scored_open += self._scored(due) and not flex
             try:
                 await self._client.run(call)
             finally:
@@ -276,7 +289,7 @@ class _Player:
                 self._progress.open -= 1
                 self._progress.ended += 1
                 self._progress.failed += _error(exchange) is not None
-                self._scored_open -= self._scored(due)
+                self._scored_open -= self._scored(due) and not flex
                 request = self._book(exchange, turn, due, tenant, previous_tokens)
                 request.resumes = call.resumes
                 request.moved_at = max(0, call.moved_at - self._origin)
@@ -299,10 +312,14 @@ class _Player:
     ) -> Request:
         self._keep(exchange)
         request, times = summarize(exchange, self._origin, turn, due, tenant, previous_tokens)
+        inside = (times >= self._traffic.warm_s) & (times < self._traffic.end_s)
+        if "service_tier" in exchange.body:
+            self._load.flex_requests.append(request)
+            self._load.flex_tokens += int(inside.sum())
+            return request
         self._load.requests.append(request)
         if not len(times):
             return request
-        inside = (times >= self._traffic.warm_s) & (times < self._traffic.end_s)
         self._seconds.update(times.astype(int).tolist())
         self._load.moments.update((times / MOMENT_S).astype(int).tolist())
         self._gaps.update(_buckets(np.diff(times)[inside[1:]]))

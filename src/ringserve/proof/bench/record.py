@@ -50,6 +50,10 @@ class Traffic(Struct, frozen=True):
     crowds: tuple[Crowd, ...] = ()
     retries: int = 0
     """How often a refused turn is sent again, after its `Retry-After`. Each try is a request."""
+    flex: int = 0
+    """So many more loops send flex work."""
+    jumps: bool = False
+    """The conversations begin with the window."""
 
     @property
     def end_s(self) -> float:
@@ -98,6 +102,9 @@ class Load(Struct):
     """The spans of `MOMENT_S` in which any token came."""
     live_tokens: int = 0
     """The sum of its agents' latest prompts, at the window's end."""
+    flex_requests: list[Request] = []
+    flex_tokens: int = 0
+    """No other field counts flex work."""
 
 
 class Record(Struct):

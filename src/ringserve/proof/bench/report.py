@@ -12,7 +12,8 @@ LAG_MS = 50
 STEAL_SHARE = 0.05
 """Past this, a run says more about the machine than about the product."""
 
-_ALWAYS = ("failed", "checked", "wrong", "machine.steal", "traffic.seed")
+_FLEX = ("flex.tokens_per_s", "flex.failed", "jump.good_share")
+_ALWAYS = (*_FLEX, "failed", "checked", "wrong", "machine.steal", "traffic.seed")
 _CHAT = ("offered_tokens_per_s", "good_share", "tokens_per_s")
 _COUNTED = ("counted_gb.device", "counted_gb.host")
 _RELOAD = ("first_120_s.good_share", "reload.took_s", *_COUNTED)
@@ -42,6 +43,7 @@ _HEADLINES = {
         *("offered_tokens_per_s", "good_tokens_per_s", "tokens_per_s", "rows_per_s"),
         *("possible_share", "refusal_ms.p99", "memory_mib.total"),
     ),
+    "flex": (*_CHAT, "worst_10_s.good_share", "reload.took_s"),
     "cell": ("rings", "slowed", "good_share", "busiest_thread.total"),
     "tenant": ("small_tenant.good_share", "small_tenant.misses.refused", "rows_per_s"),
     "fleet": (

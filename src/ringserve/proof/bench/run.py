@@ -19,7 +19,7 @@ from ringserve.proof.bench import cell, faults, hosts, players, scenes
 from ringserve.proof.bench.meter import MachineMeter, Meter
 from ringserve.proof.bench.player import Part, play
 from ringserve.proof.bench.progress import say
-from ringserve.proof.bench.record import Load, Record, Traffic
+from ringserve.proof.bench.record import Load, Record, Request, Traffic
 from ringserve.proof.bench.shape import Shape
 from ringserve.proof.bench.target import Setup, Target
 from ringserve.proof.bench.verify import verify, wrong_bills
@@ -93,6 +93,8 @@ class Run:
             self._cluster["usage"] = faults.judge_usage(self._target.cluster, self._spools)
         if settings.scenes:
             self._cluster |= {"scenes": settings.scenes, "usage": self._check_bills()}
+        elif settings.setup and settings.traffic.flex and not settings.fault:
+            self._cluster["usage"] = self._check_bills()
         if settings.workload == "fleet":
             generation = str(self._target.serving())
             self._cluster["unload_s"], _ = self._timed("unload", generation)
@@ -100,7 +102,7 @@ class Run:
     def check(self) -> Record:
         settings = self._settings
         checked, wrong = verify(self._spools, self._target.weights, idly=settings.check_idly)
-        answered = sum(request.status == 200 for load in self._loads for request in load.requests)
+        answered = sum(request.status == 200 for request in self._requests())
         if checked != answered:
             raise RingserveError(f"{answered} requests were answered, but {checked} were checked")
         return Record(
@@ -120,9 +122,11 @@ class Run:
         cluster = self._target.cluster
         wait_for(lambda: cluster.json("usage")["complete"], "a complete usage report")
         _, report = self._timed("usage", "--by", "request")
-        requests = (request for load in self._loads for request in load.requests)
-        wrong = list(wrong_bills(report["requests"], requests))
+        wrong = list(wrong_bills(report["requests"], self._requests()))
         return {"complete": report["complete"], "wrong": wrong}
+
+    def _requests(self) -> list[Request]:
+        return [each for load in self._loads for each in (*load.requests, *load.flex_requests)]
 
     def _prepare(self, shape: Shape) -> None:
         slowdown = self._settings.slowdown

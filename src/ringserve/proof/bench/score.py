@@ -154,6 +154,14 @@ def score(record: Record) -> Figures:
         },
     }
     figures |= _of_cluster(record.cluster, requests, figures["rows_per_s"])
+    if traffic.flex:
+        flex = [request for load in loads for request in load.flex_requests]
+        figures["flex"] = {
+            "tokens_per_s": per_s(load.flex_tokens for load in loads),
+            "failed": sum(request.error not in (None, UNFINISHED) for request in flex),
+        }
+    if traffic.jumps:
+        figures["jump"] = judge([r for r in scored if r.due < traffic.warm_s + WORST_SPAN_S])
     if traffic.agents:
         figures["live_tokens"] = sum(load.live_tokens for load in loads)
     start = traffic.warm_s - FIRST_PART_LEAD_S

@@ -24,6 +24,7 @@ _TESSALY: dict[str, Any] = {
     "prompt_tokens": 0,
     "answer_tokens": 0,
     "small_tenant": 0,
+    "flex": 0,
 }
 _CHAT = _TESSALY | {"rate": 4000, "warm": 90, "window": 120}
 _CLOSED = _TESSALY | {"sessions": 800, "prompt_tokens": 512, "answer_tokens": 128}
@@ -85,6 +86,10 @@ WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
         _CLOSED
         | {"sessions": 2500, "prompt_tokens": 200, "answer_tokens": 3000, "small_tenant": 1}
         | {"warm": 30, "window": 90, "tail": 15},
+    ),
+    "flex": (
+        "chat beside 1,000 closed loops of flex work; --rate 0 leaves those alone",
+        _CHAT | {"rate": 3000, "flex": 1000, "prompt_tokens": 256, "answer_tokens": 128},
     ),
     "cell": (
         "chat on 32 rings through the scenes of --scene, in slowed time with --slowed",
