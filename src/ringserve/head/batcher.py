@@ -59,13 +59,13 @@ class Batcher:
             self._queues.move(session, State.DECODING)
         return spans
 
-    def take_spare(self, rows: float) -> tuple[list[Span], float]:
+    def take_spare(self, rows: float, lane: Lane) -> tuple[list[Span], float]:
         """Take the rows of the flex answers that have waited longest. Say how many are left."""
         spans: list[Span] = []
         for session in list(islice(self._queues.spare, int(rows))):
             if rows < 1 or not self._fits(session, MAX_STEP_ROWS):
                 break
-            spans.append(span := self._take(session, session.unsent_rows, Lane.PREFILL))
+            spans.append(span := self._take(session, session.unsent_rows, lane))
             rows -= self._pace.plain_rows(*span)
             self._queues.move(session, State.PREFILLED)
         return spans, rows

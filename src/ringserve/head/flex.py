@@ -2,20 +2,30 @@
 
 A flex answer is no stream: it has no seat in a microbatch, and no pace to keep. Its rows ride in
 small steps of the prefill lane, which leave only while no other prompt waits, and which every stage
-pauses for decode. So it yields at once, with nothing to forecast or to regulate.
+pauses for decode. So it yields at once, with nothing to forecast or to regulate. Only while the
+devices have no other session do flex answers use the decode lane, which carries a fifth more.
 journal/decisions/flex.md has the measurements.
 """
 
 from collections.abc import Sequence
+from operator import attrgetter
 
 from ringserve.head.epoch import Epoch, NewBatch, Step
+from ringserve.head.schedule.budget import MAX_STEP_ROWS
 from ringserve.head.states import AWAITS_PREFILL, State
+from ringserve.head.tables import Span
 from ringserve.head.work import Work
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Lane
 from ringserve.protocol.sessions import Share
 
-SPREAD = 1.0
+STEPS_A_STAGE = 1.5
+"""Beside other work, the rows are divided into so many steps. Then they go round soonest."""
+LONE_DECODE = 0.4
+LONE_AIM = 0.95
+LONE_STEP = 1.5
+"""With no other work: the share of the time that decode aims for, its longest period as a share of
+the inter-token target, and a prefill step's size in `least_step_rows`."""
 STARVED_S = 2.0
 MOST_PROMOTED = 64
 PROMOTED = Share(weight=0.1)
@@ -24,23 +34,34 @@ PROMOTED = Share(weight=0.1)
 
 def next_step(epochs: Sequence[Epoch], flying_rows: float, now: float) -> list[NewBatch]:
     """Answers go before new prompts, so no more start than the spare time can carry."""
-    wanting = [each for each in epochs if each.work.flex]
-    if not wanting:
-        return []
-    waiting = wanting[0].work.devices.flex
-    all_rows = flying_rows + waiting.rows + sum(len(each.work.queues.spare) for each in wanting)
-    for epoch in sorted(wanting, key=lambda each: each.prefill_rows):
-        budget, batcher = epoch.work.pace.budget, epoch.work.batcher
-        # With a step for each stage, all the rows go round soonest.
-        rows = all_rows / len(budget.costs.stages) / SPREAD
-        rows = min(max(rows, budget.least_step_rows / 4, 1), budget.least_step_rows)
-        has_buffers = len(epoch.flights[Lane.PREFILL]) < MAX_BATCHES_IN_FLIGHT // 2
-        if flying_rows >= budget.window_rows(rows) or not has_buffers or epoch.awaits_cost:
+    wanting = sorted((each for each in epochs if each.work.flex), key=attrgetter("prefill_rows"))
+    for epoch in wanting:
+        work, budget = epoch.work, epoch.work.pace.budget
+        queue, is_alone = work.devices.flex, not any(work.devices.tenants)
+        if epoch.in_flight >= MAX_BATCHES_IN_FLIGHT // 2:
             continue
-        spans, rows = batcher.take_spare(rows)
-        if spans := spans + batcher.take_prefill(waiting, rows, Lane.PREFILL, now):
+        if is_alone and (spans := _microbatch(epoch)):
+            return epoch.send(Step(Lane.DECODE, spans), epochs, now)
+        rows = flying_rows + queue.rows + len(work.queues.spare)
+        rows /= STEPS_A_STAGE * len(budget.costs.stages)
+        least = budget.least_step_rows
+        rows = LONE_STEP * least if is_alone else min(max(rows, least / 4, 1), least)
+        if flying_rows >= budget.window_rows(rows) or epoch.awaits_cost:
+            continue
+        spans, rows = ([], rows) if is_alone else work.batcher.take_spare(rows, Lane.PREFILL)
+        if spans := spans + work.batcher.take_prefill(queue, rows, Lane.PREFILL, now):
             return epoch.send(Step(Lane.PREFILL, spans), epochs, now)
     return []
+
+
+def _microbatch(epoch: Epoch) -> list[Span]:
+    budget = epoch.work.pace.budget
+    answers = sum(len(tenant.started) for tenant in epoch.work.flex)
+    count = budget.microbatches(answers, LONE_DECODE, LONE_AIM * budget.target_s).number
+    if epoch.decode_steps >= count:
+        return []
+    rows = min(answers / count + 1, MAX_STEP_ROWS // 2)
+    return epoch.work.batcher.take_spare(rows, Lane.DECODE)[0]
 
 
 def unstarve(work: Work, served_s: float) -> None:
