@@ -19,9 +19,9 @@ from pathlib import Path
 from random import Random
 
 import numpy as np
+from ringserve.head.reuse import Reuse
 
 from ringserve.head import reuse as reuses
-from ringserve.head.reuse import Reuse
 from ringserve.head.tier.index import Index
 from ringserve.proof.bench.traffic import Agent, ChatTraffic
 

@@ -7,9 +7,9 @@ from collections import defaultdict
 from random import Random
 
 import numpy as np
+from ringserve.head.reuse import Reuse
 
 from ringserve.backends.answer import Options
-from ringserve.head.reuse import Reuse
 from ringserve.head.tier.index import Index
 from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
