@@ -1,19 +1,9 @@
 """Runs as journals and ledgers kept them up to 0.7.0."""
 
-from collections.abc import Iterable
-
 from msgspec import Struct
 
 from ringserve.protocol import usage
-from ringserve.protocol.usage import NEVER
-
-
-class Gap(Struct, frozen=True):
-    id: str
-    cause: str
-    since: float
-    until: float
-    accepted: bool = False
+from ringserve.protocol.usage import NEVER, Gap
 
 
 class Cut(Struct, frozen=True, array_like=True):
@@ -37,18 +27,11 @@ class Run(Struct, frozen=True, array_like=True):
     ended_at: float = NEVER
     cuts: tuple[Cut, ...] = ()
     rest: tuple[float, float] = (0, 0)
-    digest: int = 0
-    came_blank: bool = False
 
     @property
     def is_real(self) -> bool:
         return self.role in ("agent", "gateway")
 
-
-def current(runs: Iterable[Run]) -> list[usage.Run]:
-    """Those that nodes had, in today's form."""
-    return [
-        usage.Run(r.number, r.role, r.name, r.since, r.idle_since, r.revised_at, rest=r.rest)
-        for r in runs
-        if r.is_real
-    ]
+    def current(self) -> usage.Run:
+        times = self.since, self.idle_since, self.revised_at
+        return usage.Run(self.number, self.role, self.name, *times, self.rest)

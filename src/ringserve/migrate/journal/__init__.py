@@ -7,14 +7,12 @@ from typing import Any
 import msgspec
 from xxhash import xxh3_64_digest
 
-from ringserve.migrate.journal import records, today
-from ringserve.migrate.journal.fold import State
+from ringserve.migrate.journal.replay import Replay
 from ringserve.migrate.tables import Tables
 from ringserve.system.errors import RingserveError
 
 _HEADER = bytes([7])
 _LAST_FORMAT = 6
-_ENTRY = msgspec.msgpack.Decoder(records.Entry)
 _Entry = dict[str, Any]
 
 
@@ -39,28 +37,31 @@ def _entry(sequence: int, at: float, record: object) -> _Entry:
 def _naming_damage(sequence: int) -> Iterator[None]:
     try:
         yield
-    except (msgspec.DecodeError, KeyError, TypeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, KeyError, TypeError, AttributeError, UnicodeDecodeError) as error:
         raise RingserveError(
             f"entry {sequence} of the old journal is damaged ({error}); restore a copy of the "
             "journal, or move it away and run `ringserve recover`"
         ) from error
 
 
-def _check(data: bytes, checksum: bytes) -> None:
-    """Formats 1 to 3 have no checksum."""
-    if checksum and checksum != xxh3_64_digest(data[: -len(checksum)]):
+def _decode(data: bytes) -> _Entry:
+    """An entry ends with the checksum of its other bytes. Formats 1 to 3 have none."""
+    entry: _Entry = msgspec.msgpack.decode(data)
+    if (checksum := entry.get("checksum")) and checksum != xxh3_64_digest(data[: -len(checksum)]):
         raise msgspec.DecodeError("its checksum is wrong")
+    return entry
 
 
 def _of_earlier(rows: Iterable[tuple[int, bytes]], unix_time: float) -> Iterator[_Entry]:
-    state = State()
+    """The new entries end at the old journal's last number, so that the nodes' marks still fit."""
+    replay, last = Replay(), 0
     for sequence, data in rows:
         with _naming_damage(sequence):
-            entry = _ENTRY.decode(data)
-            _check(data, entry.checksum)
-            state.apply(entry)
-    news = [*today.imported(state, unix_time), *today.halt(state, unix_time)]
-    for number, record in enumerate(news, max(1, state.sequence - len(news) + 1)):
+            entry = _decode(data)
+            replay.apply(entry["at"], entry["record"])
+            last = entry["sequence"]
+    news = replay.records(unix_time)
+    for number, record in enumerate(news, max(1, last - len(news) + 1)):
         yield _entry(number, unix_time, record)
 
 
@@ -69,8 +70,7 @@ def _of_format_6(rows: Iterable[tuple[int, bytes]]) -> Iterator[_Entry]:
     adopted_places: dict[str, list[str]] = {}
     for sequence, data in rows:
         with _naming_damage(sequence):
-            entry = msgspec.msgpack.decode(data)
-            _check(data, entry["checksum"])
+            entry = _decode(data)
             record = entry["record"]
             if record["type"] == "Adopted":
                 record |= {"type": "Imported", "tombstones": {}}
