@@ -1,10 +1,9 @@
 """Turns a ledger of formats 1 to 9 into the first records of the log's usage stream.
 
-It only reads the old tables, and writes format 10 with no help from today's ledger. Totals and
-details keep their values. Accepted gaps become fixed rows.
+It only reads the old tables. Totals and details keep their values, and accepted gaps become fixed
+rows.
 """
 
-import hashlib
 import math
 from collections.abc import Iterable, Iterator
 from itertools import islice
@@ -14,19 +13,22 @@ import msgspec
 import pyzstd
 from msgspec.structs import astuple, replace
 
-from ringserve.migrate.runs import Cut, Gap, Run
+from ringserve.migrate.runs import Cut, Run
+from ringserve.protocol.usage import NEVER, Gap
+from ringserve.rows import tenant_id
 from ringserve.system.errors import RingserveError
+from ringserve.usage.earlier.exports import NEW_LEDGER, UNPROVEN
+from ringserve.usage.expiry import AWAITED_S
+from ringserve.usage.history import FIRST, FORMAT, LAST, Changes
+from ringserve.usage.runs import Account, decode_account, gap_id
+from ringserve.usage.tables import Head, stamp
 
-NEVER = 1e12
-AWAITED_S = 35 * 86_400
 ROWS_AT_ONCE = 20_000
 GONE_S = 600
 """A run of 0.5.0 that had been silent for this long is taken to have ended."""
 CLOSING_S = 60
 """A run closes the earlier ones on its disk within this long of its start."""
-NEW_LEDGER = "the ledger was lost, and the logs have not shown that they reach back to its start"
 RESTORED = "the ledger is a restored backup, and not every gateway has reported since"
-UNPROVEN = "the ledger was lost, and cannot show that it gives what was exported of this time"
 MADE_UP = {
     "": "the ledger was lost, with the usage of nodes that stopped long ago",
     "journal": "the journal was lost, and no node that ran all the while can say who else did",
@@ -40,22 +42,6 @@ Rows = dict[str, list[Row]]
 class Tables(Protocol):
     def has_table(self, name: str) -> bool: ...
     def rows(self, sql: str) -> Iterable[Row]: ...
-
-
-class _Head(NamedTuple):
-    """Of format 10. Formats 7 to 9 had a version and a count of commits before these."""
-
-    requests: int = 0
-    closed: float = 0
-    upgraded: float = 0
-    recovered: float = 0
-    lost_at: float = 0
-    horizon: float = 0
-    confirmed: float = 0
-    confirmed_at: float = 0
-    cleared: float = 0
-    expired: float = 0
-    was_missing: int = 0
 
 
 class _Head6(NamedTuple):
@@ -73,56 +59,6 @@ class _Head6(NamedTuple):
     """The last loss of the ledger that puts no such period in doubt."""
 
 
-class _Run(NamedTuple):
-    """Of formats 7 to 10."""
-
-    number: int
-    role: str
-    name: str
-    since: float
-    idle_since: float = NEVER
-    revised_at: float = 0
-    rest: tuple[float, float] = (0, 0)
-
-
-class _Account(msgspec.Struct, array_like=True):
-    """Of formats 7 to 10."""
-
-    run: _Run
-    position: int = 0
-    through: float = 0
-    whole: bool = False
-    ended_at: float = NEVER
-    written_off_at: float = 0
-    write_offs: int = 0
-    sealed: float = 0
-    horizon: float = 0
-    stands_in: bool = False
-    doubted_until: float = 0
-    """Before format 10, this place had another meaning."""
-    first_at: float = 0
-
-    @property
-    def is_dead(self) -> bool:
-        return max(self.run.since, self.through) <= self.ended_at < NEVER
-
-    def gap(self, now: float) -> Gap | None:
-        run = self.run
-        since = max(run.since, self.through, self.sealed)
-        until = min(now, run.idle_since, self.ended_at if self.is_dead else NEVER)
-        if since >= run.rest[0]:
-            since = max(since, run.rest[1])
-        elif now <= run.rest[1]:
-            until = min(until, run.rest[0])
-        if self.whole or self.written_off_at or until <= since:
-            return None
-        node = f"{'host' if run.role == 'agent' else 'gateway'} {run.name}"
-        fault = "lost power or its disk, or could not write its log"
-        cause = f"{node} {fault if self.is_dead else 'did not report'}"
-        key = (run.number, self.position, self.write_offs)[: 2 + bool(self.write_offs)]
-        return Gap(_name(key), cause, max(0, since), until)
-
-
 class _Account6(msgspec.Struct, array_like=True):
     run: Run
     position: int = 0
@@ -135,11 +71,9 @@ class _Account6(msgspec.Struct, array_like=True):
         if isinstance(self.left, bool):
             self.left = 0
 
-    def current(self) -> _Account:
-        old = self.run
-        run = _Run(old.number, old.role, old.name, old.since, old.idle_since, old.revised_at)
-        run = run._replace(rest=old.rest)
-        return _Account(run, self.position, self.through, self.whole, old.ended_at)
+    def current(self) -> Account:
+        run = self.run
+        return Account(run.current(), self.position, self.through, self.whole, run.ended_at)
 
     def cut(self, lost_at: float) -> Cut | None:
         """The one that stands where its log is booked to."""
@@ -150,7 +84,7 @@ class _Account6(msgspec.Struct, array_like=True):
 def payloads(old: Tables, unix_time: float) -> Iterator[bytes]:
     """The first makes the ledger start from nothing, so a conversion can be run again."""
     if not old.has_table("usage_ledger"):
-        yield _payload("ledger", [(1, *_Head(was_missing=1))])
+        yield _payload("ledger", [(1, *Head(was_missing=1))])
         return
     heads = _all(old, "ledger")
     if len(heads) != 1 or heads[0][0] > 9:
@@ -162,9 +96,9 @@ def payloads(old: Tables, unix_time: float) -> Iterator[bytes]:
 
 
 def _payload(name: str, rows: list[Row]) -> bytes:
-    """The format, the flags of a record's only part, and then its rows."""
-    changes = {"rows": {name: rows}, "is_first": name == "ledger"}
-    return bytes([10, 3]) + pyzstd.compress(msgspec.msgpack.encode(changes), 1)
+    """A whole record in one part."""
+    changes = msgspec.msgpack.encode(Changes({name: rows}, is_first=name == "ledger"))
+    return bytes([FORMAT, FIRST | LAST]) + pyzstd.compress(changes, 1)
 
 
 def _read(old: Tables, name: str, columns: str = "*") -> Iterable[Row]:
@@ -176,10 +110,6 @@ def _all(old: Tables, name: str, columns: str = "*") -> list[Row]:
     return list(_read(old, name, columns))
 
 
-def _name(key: object) -> str:
-    return hashlib.blake2b(repr(key).encode(), digest_size=4).hexdigest()
-
-
 def _tables(old: Tables, row: Row, now: float) -> Iterator[tuple[str, Iterable[Row]]]:
     version = row[0]
     small: Rows = {name: _all(old, name) for name in ("gaps", "accepted", "limits", "generations")}
@@ -187,9 +117,9 @@ def _tables(old: Tables, row: Row, now: float) -> Iterator[tuple[str, Iterable[R
     if version < 7:
         head, accounts = _from_format_6(old, _Head6(*row), small, now)
     else:
-        head, small["losses"] = _Head(*row[2:]), _all(old, "losses")
+        head, small["losses"] = Head(*row[2:]), _all(old, "losses")
         states = _read(old, "accounts", "state")
-        accounts = [msgspec.msgpack.decode(state, type=_Account) for (state,) in states]
+        accounts = [decode_account(state) for (state,) in states]
     # A later format's tables outlive the restore of an older dump, and then are not its own.
     if version < 8:
         small["final"] = [(max(head.closed, head.upgraded), 0, "", None)]
@@ -218,22 +148,22 @@ def _tables(old: Tables, row: Row, now: float) -> Iterator[tuple[str, Iterable[R
         yield "spared", (each for each in _read(old, "spared") if each[2])
 
 
-def _account_row(account: _Account) -> Row:
-    state = msgspec.msgpack.encode(replace(account, doubted_until=0))
-    return account.run.number, int(account.whole or account.written_off_at > 0), state
+def _account_row(account: Account) -> Row:
+    # Before format 10, these two places had other meanings.
+    state = msgspec.msgpack.encode(replace(account, doubted_until=0, is_closing=False))
+    return account.run.number, int(account.is_settled), state
 
 
 def _stamped(total: Row) -> Row:
-    hour, generation, tenant, _, layer, _, amount, *stored = total
-    stamp = amount + hour + generation % 999983 + tenant % 999983 + layer
-    if stored and stored[0] not in (None, stamp):
+    expected = stamp(*total[:7])
+    if total[7:] not in ((), (None,), (expected,)):
         raise RingserveError("the old ledger has a damaged total; restore a backup of it")
-    return *total[:7], stamp
+    return *total[:7], expected
 
 
 def _from_format_6(
     old: Tables, head: _Head6, small: Rows, now: float
-) -> tuple[_Head, list[_Account]]:
+) -> tuple[Head, list[Account]]:
     """It also fills in or changes the `small` tables."""
     version, accepted = head.version, {row[0]: row[1] for row in small["accepted"]}
     if version == 1:
@@ -249,27 +179,23 @@ def _from_format_6(
         booked = max((each.through for each in accounts), default=0)
         head = head._replace(unproven=head.closed if version == 3 else booked, old_restart=lost_at)
     if lost_at != head.old_restart and (until := min(head.unproven, lost_at)):
-        small["unproven"].append((_name((UNPROVEN, lost_at)), until))
+        small["unproven"].append((gap_id((UNPROVEN, lost_at)), until))
     losses = {}
     for host, cause, day, oldest, _, since, until in restarts:
         # Such a loss ended by itself once a gateway that was older than it had reported.
         if not head.first_gateway < until <= head.gateways_through:
-            name = _name((host, cause, day, oldest))
+            name = gap_id((host, cause, day, oldest))
             is_accepted = accepted.get(name, -math.inf) >= min(until, NEVER)
             losses[name] = Gap(name, cause, max(0, since), until, is_accepted)
-    converted = [_converted(each, lost_at, losses) for each in accounts]
+    converted = [(_converted(each, lost_at, losses), each.run.is_real) for each in accounts]
     small["losses"] = [(*astuple(gap)[:4], int(gap.accepted)) for gap in losses.values()]
     exported = max((until for (until,) in _read(old, "exports", "until")), default=0)
-    new = _Head(head.requests, head.closed, max(head.closed, head.unproven, exported))
+    new = Head(head.requests, head.closed, max(head.closed, head.unproven, exported))
     new = new._replace(lost_at=lost_at, horizon=head.horizon, expired=head.horizon)
-    return new, [each for each in converted if _is_real(each)]
+    return new, [account for account, is_real in converted if is_real]
 
 
-def _is_real(account: _Account) -> bool:
-    return account.run.role in ("agent", "gateway")
-
-
-def _converted(old: _Account6, lost_at: float, losses: dict[str, Gap]) -> _Account:
+def _converted(old: _Account6, lost_at: float, losses: dict[str, Gap]) -> Account:
     new = old.current()
     gaps = [cut.accepted for cut in old.run.cuts if cut.accepted]
     # No fact of the rest of its log was dated before it came.
@@ -279,7 +205,7 @@ def _converted(old: _Account6, lost_at: float, losses: dict[str, Gap]) -> _Accou
     else:
         new.written_off_at = max(cut.accepted.until, old.run.revised_at, old.run.since, 1)
     new.write_offs = len(old.run.cuts) if gaps else 0
-    if not _is_real(new) and (open_gap := new.gap(NEVER)):
+    if not old.run.is_real and (open_gap := new.gap(NEVER)):
         gaps.append(replace(open_gap, cause=MADE_UP[old.run.role]))
     for gap in gaps:
         losses[gap.id] = replace(losses.get(gap.id, gap), until=gap.until, accepted=gap.accepted)
@@ -312,8 +238,8 @@ def _from_format_1(old: Tables) -> list[_Account6]:
     accounts = []
     for host, state in _read(old, "hosts", "host, state"):
         at = msgspec.msgpack.decode(state)["caught_up_at"]
-        number = int.from_bytes(hashlib.blake2b(host.encode(), digest_size=8).digest(), "little")
-        accounts.append(_Account6(Run(number >> 1, "agent", host, 0), 1, at, host not in debtors))
+        run = Run(tenant_id(host), "agent", host, 0)
+        accounts.append(_Account6(run, 1, at, host not in debtors))
     return accounts
 
 
@@ -333,6 +259,6 @@ def _from_format_2(old: Tables, accepted: dict[str, float]) -> list[_Account6]:
         run = Run(number, role, host, since, idle_since, ended_at=ended_at)
         accounts.append(account := _Account6(run, position, through, whole))
         gap = account.current().gap(last_seen + 1)
-        if gap and _name(number) in accepted and ended_at < NEVER:
+        if gap and gap_id(number) in accepted and ended_at < NEVER:
             account.run = replace(run, cuts=(Cut(position, accepted=replace(gap, accepted=True)),))
     return accounts

@@ -134,9 +134,13 @@ def new_account(number: int, role: str = "", name: str = "") -> Account:
     return Account(Run(number, role, name, NEVER))
 
 
+def gap_id(key: object) -> str:
+    """The name by which an operator accepts a gap. Exports list it, so it must never change."""
+    return hashlib.blake2b(repr(key).encode(), digest_size=4).hexdigest()
+
+
 def make_gap(key: object, cause: str, since: float, until: float) -> Gap:
-    name = hashlib.blake2b(repr(key).encode(), digest_size=4).hexdigest()
-    return Gap(name, cause, max(0, since), until)
+    return Gap(gap_id(key), cause, max(0, since), until)
 
 
 decode_account = msgspec.msgpack.Decoder(Account).decode
