@@ -48,6 +48,7 @@ COMMANDS = {
     "stand-in": "write a stand-in model folder",
     "reference": "answer requests in one process, with no ring",
     "chat": "talk to the model in a terminal",
+    "batch": "answer a file of requests as flex work",
     "bench": "run a benchmark workload",
     "simulate": "run the real cores through seeded faults, on a fake clock",
     "drill": "inject faults under load, and check every promise",

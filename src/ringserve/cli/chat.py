@@ -2,19 +2,15 @@
 
 import argparse
 import json
-import os
 import sys
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
-from pathlib import Path
 from typing import Any, TextIO
 from urllib.parse import urlsplit
 
-from ringserve.cli import options
-from ringserve.cli.client import Client
+from ringserve.cli import gateways
 from ringserve.cli.terminal import plain, say
-from ringserve.protocol.operator import GetStatus, Status
 from ringserve.system.errors import RingserveError
 
 SILENT_S = 600
@@ -22,9 +18,8 @@ SILENT_S = 600
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    options.add_cluster(parser)
+    gateways.add_arguments(parser)
     parser.add_argument("message", nargs="*", help="ask this and exit")
-    parser.add_argument("--url", help="a gateway (default: one of the cluster's)")
     parser.add_argument("--model", metavar="NAME", help="default: the oldest that is served")
     parser.add_argument("--system", metavar="TEXT", help="a system message")
     parser.add_argument("--max-tokens", type=int, metavar="N", help="the longest answer")
@@ -36,7 +31,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    url = args.url or _find_gateway(args.cluster)
+    url = gateways.urls(args)[0]
     history = [{"role": "system", "content": args.system}] if args.system else []
     interactive = sys.stdin.isatty() and not args.message
     for line in [" ".join(args.message)] if args.message else _lines(interactive):
@@ -49,16 +44,6 @@ def run(args: argparse.Namespace) -> None:
             if not interactive:
                 raise
             say(f"{str(error) or 'stopped'}; this turn is left out of the conversation")
-
-
-def _find_gateway(folder: Path) -> str:
-    # What `up` wrote works even while the loader is down.
-    with suppress(OSError, ValueError, LookupError):
-        return str(json.loads((folder / "nodes.json").read_bytes())["gateways"][0])
-    for node in Client(folder).call(GetStatus(), Status).nodes:
-        if node.role == "gateway" and node.connected:
-            return node.address
-    raise RingserveError("the cluster has no gateway running")
 
 
 def _lines(interactive: bool) -> Iterator[str]:
@@ -100,19 +85,14 @@ def _show(text: str, file: TextIO) -> None:
 
 
 def _stream(url: str, body: dict[str, Any]) -> Iterator[dict[str, Any]]:
-    parts = urlsplit(url if "://" in url else f"http://{url}")
-    headers = {"Content-Type": "application/json"}
-    if key := os.environ.get("RINGSERVE_API_KEY", "").strip():
-        if not (key.isascii() and key.isprintable()):
-            raise RingserveError("RINGSERVE_API_KEY must be printable ASCII")
-        headers["Authorization"] = f"Bearer {key}"
+    parts, headers = urlsplit(url), gateways.headers()
     path = parts.path.rstrip("/").removesuffix("/v1") + "/v1/chat/completions"
     kind = HTTPSConnection if parts.scheme == "https" else HTTPConnection
     with closing(kind(parts.netloc, timeout=SILENT_S)) as connection:
         connection.request("POST", path, json.dumps(body), headers)
         response = connection.getresponse()
         if response.status == 401:
-            raise RingserveError("the gateway needs a valid API key in RINGSERVE_API_KEY")
+            raise RingserveError(gateways.NEEDS_KEY)
         if response.status != 200:
             raise RingserveError(_complaint(response.read()) or f"HTTP {response.status}")
         for line in response:
