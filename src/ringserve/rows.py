@@ -42,7 +42,7 @@ STAMP = np.dtype(
 )
 """What a whole block holds. From the stamps alone, a new head can rebuild the prefix cache."""
 AUTHORED_STAMP = np.dtype([*STAMP.descr, ("author", "<u8")])
-"""An author is the first word of the request that wrote a block, XOR its choice. 0 is unknown."""
+"""An author is the first word of the request that wrote a block, XOR its choice."""
 
 ENTRY = np.dtype(
     [

@@ -16,24 +16,10 @@ from ringserve.gateway.api.streams import EventIds
 from ringserve.gateway.arrivals import resuming
 from ringserve.gateway.requests import KeyState, Origin
 from ringserve.protocol.control import Bind, Bound
-from ringserve.protocol.sessions import Ended, Progress, Reading, Tokens
+from ringserve.protocol.sessions import Progress
 from tests.gateway.rig import END, SERVING, Client, Rig, load
 
 HI = {"role": "user", "content": "Hi"}
-
-
-@pytest.mark.parametrize(("unsure", "stated"), [(0, 64), (32, 48), (64, 16)])
-def test_a_replay_takes_off_only_the_rows_that_its_head_cannot_vouch_for(unsure, stated):
-    rig = Rig(load(1, a=SERVING))
-    client = rig.ask("word " * 100)
-    (first,) = rig.opens
-    rig.hear(Reading(first.ring, [(first.session, 0, 16, 80)]))
-    rig.hear(Ended(first.ring, first.session, "lost"))
-    rig.wait(1)
-    _, replay = (each.session for each in rig.opens)
-    token = replay, 0, 500, b"t", END
-    rig.hear(Tokens(first.ring, [token], {replay: 64}, unsure={replay: {0: unsure}}))
-    assert client.heading.cached_tokens == stated
 
 
 def test_the_ledger_is_told_a_bound_key_s_count_for_several_choices():

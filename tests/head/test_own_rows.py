@@ -21,7 +21,7 @@ def test_the_count_goes_by_the_rows_that_came_back_for_any_session_of_the_reques
         asked = Open(RingId(1, 1, "a"), number, bytes(16), "t", bytes(4 * 68), Options(1))
         own.ran(session := work.prepare(0, asked, 1), *span, 1)
     own.settle(session)
-    assert (session.saved, session.unsure) == (saved, 0)
+    assert session.saved == saved
 
 
 @pytest.mark.parametrize("is_own", [True, False])

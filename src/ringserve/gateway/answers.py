@@ -30,15 +30,7 @@ from ringserve.gateway.states import WAITING, State
 from ringserve.gateway.tally import Tally
 from ringserve.protocol.control import Bound
 from ringserve.protocol.fence import admits
-from ringserve.protocol.sessions import (
-    RETURN_S,
-    Ended,
-    Held,
-    Progress,
-    Reading,
-    Tokens,
-    transcribed,
-)
+from ringserve.protocol.sessions import RETURN_S, Ended, Held, Progress, Tokens, transcribed
 from ringserve.protocol.usage import Delivery
 
 MAX_REFUSALS = 3
@@ -164,11 +156,6 @@ class Answers:
             request.note_break(now)
             request.cached_on = ring
             self.placer.place(now, request)
-
-    def reading(self, message: Reading) -> None:
-        for session, *span in message.spans:
-            if (request := self._roster.sessions.get(session)) and request.draft:
-                request.draft.note_read(message.ring, *span)
 
     def progress(self, now: float, message: Progress) -> None:
         advancing = set(message.advancing)

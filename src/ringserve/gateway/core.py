@@ -57,7 +57,6 @@ from ringserve.protocol.sessions import (
     HeadToGateway,
     Held,
     Progress,
-    Reading,
     RingReport,
     Tokens,
     Wrote,
@@ -211,8 +210,6 @@ class Gateway:
             self.answers.ended(now, message)
             self.trials.ended(message)
             self.warming.ended(message)
-        elif isinstance(message, Reading):
-            self.answers.reading(message)
         elif isinstance(message, Progress):
             self.answers.progress(now, message)
         elif isinstance(message, Wrote):

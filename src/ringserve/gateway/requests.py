@@ -96,8 +96,6 @@ class Draft:
     """What the ledger is told: the positions that other requests had put in the cache."""
     is_exact: bool = False
     """See `Delivery`."""
-    read: dict[tuple[str, int], int] = field(default_factory=dict)
-    """Until the first token, by ring and choice: a bit for each position sent into that ring."""
     completion_id: str = ""
     first_token_at: float = 0
     flowing: bool = False
@@ -111,10 +109,6 @@ class Draft:
     def __post_init__(self) -> None:
         if several := self.prompt.several:
             self.uncounted, self.scores = several.choices.uncounted, several.choices.scores
-
-    def note_read(self, ring: RingId, choice: int, start: int, end: int) -> None:
-        key = ring.ring, choice
-        self.read[key] = self.read.get(key, 0) | (1 << end) - (1 << start)
 
     @property
     def completion_tokens(self) -> int:
@@ -253,13 +247,8 @@ class Request:
 
     def note_first_token(self, now: float, draft: Draft, message: Tokens) -> None:
         draft.first_token_at = now
-        unsure = message.unsure.get(self.session, {})
-        found = message.cached_by_choice or (message.cached.get(self.session, 0),)
-        for choice, cached in enumerate(found):
-            own = draft.read.get((message.ring.ring, choice), 0) & (1 << unsure.get(choice, 0)) - 1
-            draft.cached_by_choice += (max(0, cached - own.bit_count()),)
-        draft.cached_tokens, draft.is_exact = sum(draft.cached_by_choice), not unsure
-        draft.read.clear()
+        draft.cached_by_choice = message.cached_by_choice or (message.cached.get(self.session, 0),)
+        draft.cached_tokens, draft.is_exact = sum(draft.cached_by_choice), True
 
     def settle_cached(self, draft: Draft) -> int | None:
         """As the first token leaves: return the count to state, which a resend takes over.

@@ -224,9 +224,7 @@ class Head:
         number = self._last_epoch = count << 32 | self._incarnation & 0xFFFF_FFFF
         work = self.work or self._begin_service(heartbeat)
         timed = all(cost.row_s for cost in heartbeat.stage_costs())
-        self.epoch = Epoch(
-            self.id, number, heartbeat.flight_fingerprint, work, self.out, timed=timed
-        )
+        self.epoch = Epoch(self.id, number, heartbeat.flight_fingerprint, work, timed=timed)
         self._quiet_s = 0
 
     def _begin_service(self, heartbeat: Heartbeat) -> Work:

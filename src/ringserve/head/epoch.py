@@ -19,7 +19,6 @@ from ringserve.head.tables import Span, attachment_of, cut, probe_table, size_of
 from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import Batch, Lane
-from ringserve.protocol.sessions import HeadToGateway, Reading
 from ringserve.rows import ENTRY, MAX_BATCH_ROWS, PROBE_ROWS
 
 TIMING_PROBES = (1, 1, PROBE_ROWS, PROBE_ROWS)
@@ -63,20 +62,12 @@ class Flight:
 
 class Epoch:
     def __init__(
-        self,
-        ring: RingId,
-        number: int,
-        fingerprint: int,
-        work: Work,
-        out: list[tuple[int, HeadToGateway]],
-        *,
-        timed: bool,
+        self, ring: RingId, number: int, fingerprint: int, work: Work, *, timed: bool
     ) -> None:
         self.ring = ring
         self.number = number
         self.fingerprint = fingerprint
         self.work = work
-        self._out = out
         self.probes = deque(QUICK_PROBES if timed else TIMING_PROBES)
         self.is_surveyed = False
         self.serves = False
@@ -142,18 +133,7 @@ class Epoch:
             # Prefill that replays hold up says nothing about the next.
             for each in (each for epoch in epochs for each in epoch._steps[Lane.PREFILL]):
                 each.expected_s = 0
-        if not step.is_microbatch:
-            self._tell_of_prompts(step.spans)
         return batches
-
-    def _tell_of_prompts(self, spans: list[Span]) -> None:
-        messages: dict[int, Reading] = {}
-        for session, start, end in spans:
-            choice = session.choice
-            if not session.ending.count and (not choice or choice.is_reading):
-                message = messages.setdefault(session.whole.gateway, Reading(self.ring, []))
-                message.spans.append((session.whole.id, choice.first if choice else 0, start, end))
-        self._out += messages.items()
 
     def _count(self, step: Step, sign: int) -> None:
         self.microbatches += sign * step.is_microbatch

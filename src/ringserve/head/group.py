@@ -67,7 +67,6 @@ class Group(Whole):
         """The choices that may open, each with its prompt's reader and the digests to share."""
         self.copied_tokens = 0 if choices.only_reads else (choices.n - 1) * sum(choices.lengths)
         self._cached = [0] * choices.count
-        self._unsure: dict[int, int] = {}
         self._first_sent_at: float | None = None
         self._failure: Entry | None = None
         self._still_s = 0.0
@@ -170,8 +169,6 @@ class Group(Whole):
         if session.choice.is_reading:
             session.choice.is_reading = False
             self._cached[session.choice.first] = session.saved
-            if session.unsure:
-                self._unsure[session.choice.first] = session.unsure
         if choices.only_reads:
             if choices.scored is not None:
                 self._merger.add(number, token, text, SCORED)
@@ -195,8 +192,8 @@ class Group(Whole):
         prefill_s = {self.id: now - (self._first_sent_at or now)}
         for at in range(0, len(entries), MESSAGE_ENTRIES):
             some = entries[at : at + MESSAGE_ENTRIES]
-            cached, unsure = tuple(self._cached), {self.id: dict(self._unsure)}
-            yield Tokens(self.request.ring, some, {self.id: sum(cached)}, prefill_s, cached, unsure)
+            cached = tuple(self._cached)
+            yield Tokens(self.request.ring, some, {self.id: sum(cached)}, prefill_s, cached)
 
     def _paced(self) -> Iterator[Entry]:
         entries = self._merger.take()

@@ -49,9 +49,8 @@ class OwnRows:
     def _settle_forgotten(self, session: Session, spans: list[tuple[int, int]]) -> None:
         found = session.blocks[: spans[-1][0] // BLOCK_ROWS]
         authors = self._cache.authors[np.array(found, np.intp)].repeat(BLOCK_ROWS)
-        session.unsure = int(np.flatnonzero(authors == 0).max(initial=-1)) + 1
         is_own = authors == session.author
-        for start, end in (0, session.unsure), *spans:  # None may be taken off twice.
+        for start, end in spans:  # None may be taken off twice.
             is_own[start:end] = False
         session.saved = max(0, session.saved - int(is_own.sum()))
 

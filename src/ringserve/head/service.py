@@ -366,8 +366,6 @@ class Service:
                 message.tokens.append((session.id, index, token, text, finish))
                 if index == session.request.generated:
                     message.cached[session.id] = session.cached if index else session.saved
-                    if session.unsure:
-                        message.unsure[session.id] = {0: session.unsure}
                     message.prefill_s[session.id] = now - session.first_sent_at
             if session.state is State.PREFILLED or index == session.request.generated:
                 self._begin_stream(session, index, now)

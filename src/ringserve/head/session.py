@@ -164,8 +164,6 @@ class Session(Whole):
         """Rows that it found in the prefix cache, before its first token."""
         self.saved = 0
         """Rows of its prompt that its request is not known to have run. See `OwnRows`."""
-        self.unsure = 0
-        """Below this position, its request may have run more of them."""
         self.reached = 0
         """How far it had been sent when it was preempted."""
         self.sent = 0

@@ -164,16 +164,6 @@ class Tokens(Struct, frozen=True, tag=True):
     """And how long ago its first rows left the head."""
     cached_by_choice: tuple[int, ...] = ()
     """For a session of several choices, which has messages of its own: the parts of `cached`."""
-    unsure: dict[int, dict[int, int]] = {}
-    """By session and choice, the position below which the head cannot say whose rows it found."""
-
-
-class Reading(Struct, frozen=True, tag=True):
-    """These rows of prompts are leaving the head. If a replay finds them cached, it saved none."""
-
-    ring: RingId
-    spans: list[tuple[int, int, int, int]]
-    """Session, the prompt's first choice, start and end."""
 
 
 class Held(Struct, frozen=True, tag=True):
@@ -307,4 +297,4 @@ class RingReport(Struct, frozen=True, tag=True):
 
 
 GatewayToHead = Open | Resume | Cancel | Confirm | Wrote | Refused
-HeadToGateway = Tokens | Reading | Held | Ended | Progress | RingReport | Wrote | Refused
+HeadToGateway = Tokens | Held | Ended | Progress | RingReport | Wrote | Refused
