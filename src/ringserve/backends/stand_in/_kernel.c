@@ -7,20 +7,26 @@
 #include "native.h"
 
 #include "checksum.h"
+#include "clock.h"
 
 #define LANES 4096
 #define ROW_BYTES (4 * LANES)
-#define LINE_LANES 16
 #define TILE_LANES 64
+#define TILES (LANES / TILE_LANES)
 /* All rows pass this many layers before the next ones, whose weights then stay in the cache. */
 #define GROUP_LAYERS 24
+#define MAX_SPIN_S 250e-6
+/* Of a delay, so that hundreds of small stages on one machine do not spin each other out. */
+#define MAX_SPIN_SHARE (1. / 32)
+#define OVERSLEEP_STEP_S 5e-6
 
-/* Another core wrote the rows last. Claiming the next one early, for writing, hides that wait.
+/* Another core wrote the rows last, and a core can wait for only so many lines at once. So the
+ * passes over one row share the work of fetching the next, a little in each tile.
  * With a memory operand here, GCC would keep the sums of the loop around it in memory. */
 #ifdef __x86_64__
-#define CLAIM(address) __asm__("prefetchw (%0)" : : "r"(address))
+#define FETCH(address) __asm__("prefetcht1 (%0)" : : "r"(address))
 #else
-#define CLAIM(address) __builtin_prefetch(address, 1)
+#define FETCH(address) __builtin_prefetch((void *)(address), 1)
 #endif
 
 typedef Word32 Lane;
@@ -42,16 +48,17 @@ INLINE uint32_t total(const uint32_t *tile) {
 }
 
 /* One pass over a row: XOR it with `mask`, multiply it by `weights`, and return its lanes' sum.
- * It takes the checksums `read` and `written`, and claims `claims` lines of `next` for each tile.
+ * It takes the checksums `read` and `written`, and fetches `stride` bytes at `next` for each tile.
  * Any pointer but `x` may be NULL where this is inlined, which leaves that work out. */
 INLINE uint32_t pass(Lane *restrict x, uint32_t mask, const Lane *restrict weights, Lane *read,
-                     Lane *written, const Lane *next, int claims) {
+                     Lane *written, uintptr_t next, size_t stride) {
     uint32_t sums[TILE_LANES] = {0}, terms[TILE_LANES] = {0}, keys[TILE_LANES];
     for (int lane = 0; lane < TILE_LANES; lane++)
         keys[lane] = key_of(lane);
-    for (size_t tile = 0; tile < LANES / TILE_LANES; tile++, x += TILE_LANES) {
-        for (int line = 0; line < claims; line++)
-            CLAIM(next + (tile * claims + line) * LINE_LANES);
+    for (size_t tile = 0; tile < TILES; tile++, x += TILE_LANES, next += stride) {
+        FETCH(next);
+        if (read || written)
+            FETCH(next + stride / 2);
         for (size_t lane = 0; lane < TILE_LANES; lane++) {
             uint32_t word = x[lane];
             uint32_t made = (word ^ mask) * (weights ? weights[tile * TILE_LANES + lane] : 1);
@@ -69,22 +76,17 @@ INLINE uint32_t pass(Lane *restrict x, uint32_t mask, const Lane *restrict weigh
 FOR_EACH_PROCESSOR __attribute__((nonnull(1, 3, 7)))
 static void run_row(Lane *x, uint32_t mask, const Lane *weights, Py_ssize_t layers,
                     const Lane *before, Lane *after, Lane sums[2], const Lane *next) {
-    /* A core can wait for only so many lines at once, so four passes share the claims. */
-    int shared = layers >= 4;
-    for (Py_ssize_t layer = 0; layer < layers; layer++, weights += LANES) {
+    /* The two passes with a checksum take twice as long, and so fetch twice as much. */
+    size_t stride = ROW_BYTES / TILES / (layers + 3) + 1;
+    uintptr_t ahead = (uintptr_t)next + TILES * stride;
+    for (Py_ssize_t layer = 0; layer < layers; layer++, weights += LANES, ahead += TILES * stride) {
         uint32_t memory = before ? before[layer] : 0;
-        if (!layer)
-            memory += shared ? pass(x, mask, weights, sums, NULL, next, 1)
-                             : pass(x, mask, weights, sums, NULL, next, 2);
-        else if (shared && layer < 4)
-            memory += pass(x, mask, weights, NULL, NULL, next + layer * LANES / 4, 1);
-        else
-            memory += pass(x, mask, weights, NULL, NULL, NULL, 0);
+        memory += layer ? pass(x, mask, weights, NULL, NULL, ahead, stride)
+                        : pass(x, mask, weights, sums, NULL, (uintptr_t)next, 2 * stride);
         after[layer] = memory;
         mask = memory ^ memory >> 16;
     }
-    shared ? pass(x, mask, NULL, NULL, sums + 1, NULL, 0)
-           : pass(x, mask, NULL, NULL, sums + 1, next + LANES / 2, 2);
+    pass(x, mask, NULL, NULL, sums + 1, ahead, 2 * stride);
 }
 
 FOR_EACH_PROCESSOR
@@ -157,7 +159,28 @@ static PyObject *run_layers(PyObject *module, PyObject *arguments) {
     return result;
 }
 
-static PyMethodDef methods[] = {METHOD(run_layers), {0}};
+static PyObject *sleep_until(PyObject *module, PyObject *arguments) {
+    static double oversleep_s;
+    double deadline, now = clock_now();
+    if (!PyArg_ParseTuple(arguments, "d", &deadline))
+        return NULL;
+    double wake_at = deadline - Py_MIN(oversleep_s, (deadline - now) * MAX_SPIN_SHARE);
+    for (struct timespec wake = timespec_of(wake_at); now < wake_at;) {
+        Py_BEGIN_ALLOW_THREADS
+        clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &wake, NULL);
+        Py_END_ALLOW_THREADS
+        now = clock_now();
+        oversleep_s += now - wake_at > oversleep_s ? OVERSLEEP_STEP_S : -OVERSLEEP_STEP_S;
+        oversleep_s = Py_MAX(0, Py_MIN(oversleep_s, MAX_SPIN_S));
+        if (PyErr_CheckSignals())
+            return NULL;
+    }
+    while (clock_now() < deadline)
+        continue;
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef methods[] = {METHOD(run_layers), METHOD(sleep_until), {0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_kernel", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__kernel(void) { return PyModuleDef_Init(&definition); }

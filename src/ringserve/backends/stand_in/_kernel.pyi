@@ -11,3 +11,6 @@ def run_layers(
     /,
 ) -> tuple[bytes, bytes]:
     """Return the rows' checksums as they were read, and as they were written."""
+
+def sleep_until(deadline: float, /) -> None:
+    """Ask to wake early by the median oversleep, and spin for whatever is then left."""

@@ -1,8 +1,6 @@
 """The stand-in behind the back-end interface, with its compute delay."""
 
-import math
 import os
-import time
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Any
@@ -24,6 +22,7 @@ from ringserve.backends.interface import (
     Token,
 )
 from ringserve.backends.memory import DeviceGb
+from ringserve.backends.stand_in._kernel import sleep_until as _sleep_until
 from ringserve.backends.stand_in.layers import run_layers
 from ringserve.backends.stand_in.tokens import StandInTokenizer, next_tokens
 from ringserve.backends.stand_in.weights import (
@@ -36,7 +35,6 @@ from ringserve.backends.stand_in.weights import (
     tensor_names,
 )
 from ringserve.rows import BLOCK_ROWS, Rows, Table
-from ringserve.system import clock
 
 ARITHMETIC = "stand-in 1"
 LAYER_BYTES = 2_900_000_000
@@ -47,10 +45,6 @@ ATTACH_S = 0.2
 CHECK_BYTES_PER_S = 1000e9
 COPY_BYTES_PER_S = 25e9
 RESIZE_BYTES_PER_S = 1000e9
-MAX_SPIN_S = 250e-6
-MAX_SPIN_SHARE = 1 / 32
-"""Of a delay, so that hundreds of small stages on one machine do not spin each other out."""
-OVERSLEEP_STEP_S = 5e-6
 YIELD_FROM_S = 0.006
 """A GPU would leave the core to the stage or agent that has just been woken on it. So does a step
 whose fixed delay is this long, since it has time to spare."""
@@ -87,7 +81,6 @@ class StandInSlice:
         """How many layers the next `wait` is for."""
         self._attention_s = 0.0
         """What attention costs in each of them."""
-        self._oversleep_s = 0.0
         self.row_sums: list[tuple[bytes, bytes]] = []
 
     def attach(self, data: bytes) -> None:
@@ -108,8 +101,8 @@ class StandInSlice:
         for layer in range(layers):
             if layer:
                 yield b""
-            due = batches[len(results) : math.ceil(len(batches) * (layer + 1) / layers)]
-            results += (self._compute(*batch) for batch in due)
+            while len(results) * layers < len(batches) * (layer + 1):
+                results.append(self._compute(*batches[len(results)]))
             self.owed_layers, self._attention_s = 1, attention_s
         return self._finish(results)
 
@@ -130,17 +123,8 @@ class StandInSlice:
         return (newest * self._delay.read_ns + positions * self._delay.attend_ns) / 1e9
 
     def wait(self, started: float, rows: int, slowdown: float) -> None:
-        """Ask to wake early by the median oversleep, and spin for whatever is then left."""
         layer_s = self._delay.batch_ms / 1e3 + rows * self._delay.row_us / 1e6 + self._attention_s
-        delay = self.owed_layers * layer_s * slowdown
-        deadline = started + delay
-        wake = deadline - min(self._oversleep_s, delay * MAX_SPIN_SHARE)
-        if _sleep_until(wake):
-            late = clock.now() - wake > self._oversleep_s
-            moved = self._oversleep_s + (OVERSLEEP_STEP_S if late else -OVERSLEEP_STEP_S)
-            self._oversleep_s = min(max(moved, 0), MAX_SPIN_S)
-        while clock.now() < deadline:
-            pass
+        _sleep_until(started + self.owed_layers * layer_s * slowdown)
 
 
 class StandIn(Backend):
@@ -242,10 +226,3 @@ def attention(tables: Sequence[Table]) -> tuple[int, int]:
         newest.update(zip(table["session"].tolist(), positions, strict=True))
         total += sum(positions)
     return sum(newest.values()), total
-
-
-def _sleep_until(deadline: float) -> bool:
-    """Return whether there was any time left."""
-    if (left := deadline - clock.now()) > 0:
-        time.sleep(left)
-    return left > 0
