@@ -70,7 +70,7 @@ class Stage:
         self.core = StageCore(RING, self.layers, weights.checker(packed), self.blocks, self)
         self.recorded, self.said, self.said_later, self.flags, self.lease = [], [], [], [], np.inf
         self.say, self.say_later = self.said.append, self.said_later.append
-        self.set_flag, self.announce = self.flags.append, lambda *_: None
+        self.set_flag, self.announced = self.flags.append, []
         self.orders, self.layers_run, self.after_layer = deque(), 0, lambda: None
         self.stops = True
         """Whether another generation wants the device after each layer."""
@@ -97,6 +97,9 @@ class Stage:
 
     def batch(self, buffer, rows):
         return self.pool.arena.table(buffer, rows), self.pool.arena.rows(buffer, rows)
+
+    def announce(self, flag, at, lead_s):
+        self.announced.append(at - self.now())
 
     def has_order(self):
         return bool(self.orders)
@@ -273,12 +276,22 @@ def test_a_stage_that_holds_its_output_gives_up_the_device_and_the_steps_behind(
     assert stage.flags == [1, 3, 1]
 
 
-def test_a_paused_step_resumes_only_under_a_lease(tmp_path):
+@pytest.mark.parametrize("stop", [0, 2], ids=["starved", "background"])
+def test_a_paused_step_resumes_only_under_a_lease(tmp_path, stop):
     write_model(tmp_path, 4, seed=1)
     stage = Stage(tmp_path, "stand-in")
     assert stage.run(stop=2).paused
     stage.lease = 0
-    assert stage.run(stop=2, resumes=True) == NotStarted(is_background=True)
+    assert stage.run(stop=stop, resumes=True) == NotStarted(is_background=bool(stop))
+    assert not stage.layers_run
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_a_step_does_not_offer_the_device_before_it_is_nearly_done(model, resumes):
+    stage = Stage(*model)
+    assert not resumes or stage.run(stop=2).paused
+    assert stage.run(resumes=resumes, notice_s=9000).tokens
+    assert stage.announced == [pytest.approx(9000, abs=100)]
 
 
 @pytest.mark.parametrize("stop", [0, 2], ids=["starved", "background"])
