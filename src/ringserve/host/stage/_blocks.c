@@ -32,7 +32,8 @@ static int continues(const Entry *rows, size_t count, const Seal *seals, size_t 
     return 1;
 }
 
-static int stamp(const Entry *row, size_t count, Seal *seals, size_t blocks, volatile Word64 *used) {
+static int stamp(const Entry *row, size_t count, Seal *seals, Word64 *authors, size_t blocks,
+                 volatile Word64 *used) {
     for (; count--; row++) {
         uint64_t block = row->slot / BLOCK_ROWS, mark = *used;
         if (block >= blocks)
@@ -45,18 +46,20 @@ static int stamp(const Entry *row, size_t count, Seal *seals, size_t blocks, vol
         }
         seals[block].next_position = row->position + 1;
         memcpy(seals[block].stamp, row->stamp, sizeof row->stamp);
+        authors[block] = row->request[0] ^ row->flags >> CHOICE_SHIFT;
     }
     return 1;
 }
 
 static PyObject *advance(PyObject *module, PyObject *arguments) {
-    Py_buffer table, seals, used, released;
-    if (!PyArg_ParseTuple(arguments, "y*w*w*y*", &table, &seals, &used, &released))
+    Py_buffer table, seals, authors, used, released;
+    if (!PyArg_ParseTuple(arguments, "y*w*w*w*y*", &table, &seals, &authors, &used, &released))
         return NULL;
     size_t rows = COUNT(table, Entry), blocks = Py_MIN(COUNT(seals, Seal), COUNT(released, char));
-    int done = COUNT(used, Word64) && continues(table.buf, rows, seals.buf, blocks, released.buf)
-               && stamp(table.buf, rows, seals.buf, blocks, used.buf);
-    RELEASE(&table, &seals, &used, &released);
+    int done = COUNT(used, Word64) && COUNT(authors, Word64) >= blocks
+               && continues(table.buf, rows, seals.buf, blocks, released.buf)
+               && stamp(table.buf, rows, seals.buf, authors.buf, blocks, used.buf);
+    RELEASE(&table, &seals, &authors, &used, &released);
     return PyBool_FromLong(done);
 }
 
@@ -134,33 +137,76 @@ static PyObject *touched(PyObject *module, PyObject *arguments) {
     return result;
 }
 
+/* Whether every number names a block, whose seal is then on its way into the cache. */
+static int fetch_seals(const Py_buffer *numbers, const Py_buffer *seals, size_t blocks) {
+    for (size_t index = 0; index < COUNT(*numbers, Word64); index++) {
+        uint64_t block = ((Word64 *)numbers->buf)[index];
+        if (block >= Py_MIN(blocks, COUNT(*seals, Seal))) {
+            PyErr_SetString(PyExc_IndexError, "a block lies outside the cache");
+            return 0;
+        }
+        __builtin_prefetch((Seal *)seals->buf + block);
+    }
+    return 1;
+}
+
+/* The numbers are this process's own, so they can be read twice. */
+#define FOR_EACH_BLOCK(blocks)                                                                     \
+    if (fetch_seals(&numbers, &seals, blocks))                                                     \
+        for (Word64 *each = numbers.buf, *end = each + COUNT(numbers, Word64); each < end; each++)
+
 static PyObject *note(PyObject *module, PyObject *arguments) {
     Py_buffer numbers, sums, seals, latest;
     unsigned long long owner;
     if (!PyArg_ParseTuple(arguments, "y*z*y*Kw*", &numbers, &sums, &seals, &owner, &latest))
         return NULL;
-    size_t blocks = Py_MIN(COUNT(seals, Seal), COUNT(latest, Latest));
     size_t covered = offsetof(Seal, checksum);
-    int fits = !sums.buf || sums.len == numbers.len, same = 1;
-    for (size_t index = 0; fits && index < COUNT(numbers, Word64); index++) {
-        uint64_t block = ((Word64 *)numbers.buf)[index];
-        if (!(fits = block < blocks))
-            break;
-        const Seal *seal = (Seal *)seals.buf + block;
-        Latest *before = (Latest *)latest.buf + block;
+    Word64 *sum = sums.buf;
+    int same = 1;
+    FOR_EACH_BLOCK(!sum || sums.len == numbers.len ? COUNT(latest, Latest) : 0) {
+        const Seal *seal = (Seal *)seals.buf + *each;
+        Latest *before = (Latest *)latest.buf + *each;
         Latest now = {
             ((uint64_t)checksum(seal, covered, 0) << 32 | checksum(seal, covered, covered)) ^ owner,
-            sums.buf ? ((Word64 *)sums.buf)[index] : before->data,
+            sum ? *sum++ : before->data,
         };
         same &= now.seal == before->seal && now.data == before->data;
         *before = now;
     }
     RELEASE(&numbers, &sums, &seals, &latest);
-    return fits ? PyBool_FromLong(same)
-                : PyErr_Format(PyExc_IndexError, "a block lies outside the cache");
+    return PyErr_Occurred() ? NULL : PyBool_FromLong(same);
 }
 
-static PyMethodDef methods[] = {METHOD(advance), METHOD(touched), METHOD(note), {0}};
+static PyObject *seal(PyObject *module, PyObject *arguments) {
+    Py_buffer numbers, seals, latest;
+    if (!PyArg_ParseTuple(arguments, "y*w*y*", &numbers, &seals, &latest))
+        return NULL;
+    FOR_EACH_BLOCK(COUNT(latest, Latest)) {
+        Latest noted = ((Latest *)latest.buf)[*each];
+        ((Seal *)seals.buf)[*each].checksum = noted.seal ^ noted.data;
+    }
+    RELEASE(&numbers, &seals, &latest);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *swap(PyObject *module, PyObject *arguments) {
+    Py_buffer numbers, seals, others;
+    if (!PyArg_ParseTuple(arguments, "y*w*w*", &numbers, &seals, &others))
+        return NULL;
+    Seal *other = others.buf;
+    int were_empty = 1;
+    FOR_EACH_BLOCK(COUNT(others, Seal) == COUNT(numbers, Word64) ? SIZE_MAX : 0) {
+        Seal *place = (Seal *)seals.buf + *each, before = *place;
+        were_empty &= !before.next_position;
+        *place = *other;
+        *other++ = before;
+    }
+    RELEASE(&numbers, &seals, &others);
+    return PyErr_Occurred() ? NULL : PyBool_FromLong(were_empty);
+}
+
+static PyMethodDef methods[] = {METHOD(advance), METHOD(touched), METHOD(note),
+                                METHOD(seal),    METHOD(swap),    {0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_blocks", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__blocks(void) { return PyModuleDef_Init(&definition); }

@@ -118,6 +118,13 @@ static PyObject *flags_due_at(Flags *self, PyObject *number) {
     return PyErr_Occurred() ? NULL : PyFloat_FromDouble(self->shared->due[flag % WORDS]);
 }
 
+static PyObject *flags_set_for(Flags *self, PyObject *number) {
+    uint32_t flag = PyLong_AsUnsignedLong(number);
+    if (PyErr_Occurred()) return NULL;
+    int is_set = outcome_of(self->shared, flag) == SET;
+    return PyFloat_FromDouble(is_set ? self->shared->due[flag % WORDS] : INFINITY);
+}
+
 static PyObject *flags_peek(Flags *self, PyObject *number) {
     uint32_t flag = PyLong_AsUnsignedLong(number);
     return PyErr_Occurred() ? NULL : Py_NewRef(self->outcomes[outcome_of(self->shared, flag)]);
@@ -148,6 +155,7 @@ static PyMethodDef flags_methods[] = {
     {"expect", (PyCFunction)flags_expect, METH_VARARGS},
     {"expect_soon", (PyCFunction)flags_expect_soon, METH_O},
     {"due_at", (PyCFunction)flags_due_at, METH_O},
+    {"set_for", (PyCFunction)flags_set_for, METH_O},
     {"peek", (PyCFunction)flags_peek, METH_O},
     {"wait", (PyCFunction)flags_wait, METH_O},
     {NULL},

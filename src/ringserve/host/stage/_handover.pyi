@@ -22,6 +22,9 @@ class Flags(Generic[_T]):
         """Wake whoever waits, since the flag is about to be set."""
 
     def due_at(self, flag: int, /) -> float: ...
+    def set_for(self, flag: int, /) -> float:
+        """`due_at` once the flag is set, and infinite until then."""
+
     def peek(self, flag: int, /) -> _T: ...
     def wait(self, flag: int, /) -> _T:
         """Sleep while the flag is pending, for `patience_s` at most."""

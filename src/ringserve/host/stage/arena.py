@@ -8,6 +8,8 @@ import mmap
 import os
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
+from typing import cast
 
 import numpy as np
 
@@ -54,10 +56,11 @@ class Arena:
         os.ftruncate(descriptor, size)
         self._view = memoryview(mmap.mmap(descriptor, size))
         self._lease = self._view[:8].cast("d")
+        self.read_lease = cast(Callable[[], float], partial(self._lease.__getitem__, 0))
 
     @property
     def lease_until(self) -> float:
-        return self._lease[0]
+        return self.read_lease()
 
     @lease_until.setter
     def lease_until(self, until: float) -> None:

@@ -110,7 +110,7 @@ class Blocks:
 
     def seal(self, blocks: Listed) -> None:
         """Seal blocks that have become whole, as `note` found them."""
-        self._checksums[blocks] = self._of_seal[blocks] ^ self._of_bytes[blocks]
+        _blocks.seal(blocks, self.seals.records, self._latest)
 
     def check(self, blocks: Listed, with_bytes: bool = True) -> None:
         """Raise `DamagedError` unless these are as `note` or `verify` last found them."""

@@ -35,7 +35,7 @@ class ReadyFlags:
         flags = Flags(mmap.mmap(descriptor, MEMORY_BYTES), outcomes, PATIENCE_S)
         self.expect, self.set, self.void = flags.expect, flags.set, flags.void
         self.peek, self.wait, self._open = flags.peek, flags.wait, flags.open
-        self.expect_soon, self.due_at = flags.expect_soon, flags.due_at
+        self.expect_soon, self.due_at, self.set_for = flags.expect_soon, flags.due_at, flags.set_for
         self._count = itertools.count()
 
     def new(self) -> int:

@@ -9,7 +9,6 @@
 """
 
 import hashlib
-import math
 import os
 import select
 import socket
@@ -198,18 +197,16 @@ class _BlockingIO:
         self._layers = loaded.layers
         self._room = loaded.room
         self._record = record
+        # A stage runs on cold caches, where each frame of Python costs microseconds.
+        self.now, self.lease_until = clock.now, arena.read_lease
+        self.attachment, self.record = arena.attachment, record.add
+        self.set_flag, self.stop_at = flags.set, flags.set_for
         self._announcer = Announcer(channel.fileno())
         threading.Thread(target=self._announcer.run, daemon=True).start()
 
     def close(self) -> None:
         self._announcer.close()
         self._record.close()
-
-    def now(self) -> float:
-        return clock.now()
-
-    def lease_until(self) -> float:
-        return self._arena.lease_until
 
     def say(self, message: StageMessage) -> None:
         self._unsaid += frame(message)
@@ -229,18 +226,6 @@ class _BlockingIO:
     def batch(self, buffer: int, rows: int) -> tuple[Table, Rows]:
         return self._arena.table(buffer, rows), self._arena.rows(buffer, rows)
 
-    def attachment(self, buffer: int, rows: int, size: int) -> bytes:
-        return self._arena.attachment(buffer, rows, size)
-
-    def record(self, table: Table) -> None:
-        self._record.add(table)
-
-    def set_flag(self, flag: int) -> None:
-        self._flags.set(flag)
-
-    def stop_at(self, flag: int) -> float:
-        return self._flags.due_at(flag) if self._flags.peek(flag) is Outcome.SET else math.inf
-
     def announce(self, flag: int, at: float, lead_s: float) -> None:
         self._flags.expect(flag, at + lead_s)
         self._announcer.send_at(self._unsaid + frame(NearlyDone(flag)), at)
@@ -258,18 +243,21 @@ class _BlockingIO:
     async def next_step(self) -> Order:
         if self._unsaid and not self._unread and not self._poller.poll(LATER_S * 1000):
             self._flush()
-        return _RUN.decode(self._read(*LENGTH.unpack(self._read(LENGTH.size))))
-
-    def _read(self, size: int) -> bytearray:
-        while len(self._unread) < size:
-            more = b""
-            with suppress(ConnectionError):
+        unread = self._unread
+        while (
+            len(unread) < LENGTH.size or len(unread) < LENGTH.size + LENGTH.unpack_from(unread)[0]
+        ):
+            try:
                 more = self._channel.recv(READ_BYTES)
+            except ConnectionError:
+                more = b""
             if not more:
                 raise _AgentGoneError
-            self._unread += more
-        data, self._unread = self._unread[:size], self._unread[size:]
-        return data
+            unread += more
+        end = LENGTH.size + LENGTH.unpack_from(unread)[0]
+        order: Order = _RUN.decode(unread[LENGTH.size : end])
+        del unread[:end]
+        return order
 
     async def hold_blocks(self, count: int) -> None:
         time.sleep(self._room.hold(count))

@@ -11,7 +11,7 @@ import numpy as np
 import numpy.typing as npt
 
 from ringserve.host.stage import _blocks
-from ringserve.rows import AUTHORED_STAMP, BLOCK_ROWS, CHOICE_SHIFT, PROBE_ROWS, STAMP, Table
+from ringserve.rows import AUTHORED_STAMP, BLOCK_ROWS, PROBE_ROWS, STAMP, Table
 
 SEAL = np.dtype(
     [
@@ -61,8 +61,4 @@ class Seals:
 
     def advance(self, table: Table) -> bool:
         """Note rows that are about to run. Each must continue the row before it, or the cache."""
-        if not _blocks.advance(table, self.records, self._used, self.released):
-            return False
-        choices = table["flags"] >> CHOICE_SHIFT
-        self.authors[table["slot"] // BLOCK_ROWS] = table["request"][:, 0] ^ choices
-        return True
+        return _blocks.advance(table, self.records, self.authors, self._used, self.released)

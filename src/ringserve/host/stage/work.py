@@ -12,9 +12,10 @@ from dataclasses import dataclass
 from xxhash import xxh3_64
 
 from ringserve.backends.interface import DamagedError, Token
+from ringserve.host.stage._blocks import swap
 from ringserve.host.stage.blocks import Listed
 from ringserve.host.stage.messages import Run
-from ringserve.host.stage.seals import BLANK, Seals
+from ringserve.host.stage.seals import SEAL, Seals
 from ringserve.rows import Table
 from ringserve.system.errors import RingserveError
 
@@ -42,21 +43,22 @@ class Work:
         self._records = seals.records
 
     def pause(self) -> None:
-        self._seals = self._records[self.written]
-        self._records[self.written] = BLANK
+        self._seals = bytearray(len(self.written) * SEAL.itemsize)
+        swap(self.written, self._records, self._seals)
         self._checksum = self._summed()
 
     def resume(self) -> None:
-        if self._records["next_position"][self.written].any():
+        if not swap(self.written, self._records, bytearray(len(self._seals))):
             raise StepError("a paused step's blocks were given to another")
         if self._summed() != self._checksum:
             raise DamagedError("a batch was damaged while its step was paused")
-        self._records[self.written] = self._seals
+        swap(self.written, self._records, self._seals)
 
     def _summed(self) -> int:
         total = xxh3_64(self.held)
-        for part in (self._seals, *self.tables):
-            total.update(part.tobytes())
+        total.update(self._seals)
+        for table in self.tables:
+            total.update(table.tobytes())
         return total.intdigest()
 
 
