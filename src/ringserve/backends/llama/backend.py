@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -111,23 +112,29 @@ class Llama(Backend):
         def tensor(name: str) -> Array:
             return checkpoint.tensor(name, shapes[name])
 
+        def embedding() -> dict[str, Array]:
+            rows = tensor(checkpoint.embedding_name)
+            return {"embedding/rows": rows, "embedding/sums": sums_of(rows)}
+
+        def head() -> dict[str, Array]:
+            stored = Head(tensor(FINAL_NORM), tensor(checkpoint.output_name))
+            arranged = engine.arrange_head(checkpoint.config, stored)
+            return {f"head/{name}": array for name, array in arranged.items()}
+
         # These are kept with the tensors, so that a takeover or a restart reads no disk.
         for name in VOCABULARY_FILES if layers.stop == pin.layers else [files.CONFIG]:
             if data := checkpoint.file(name):
                 yield f"file/{name}", np.frombuffer(data, np.uint8)
-        if layers.start == 0:
-            embedding = tensor(checkpoint.embedding_name)
-            yield from {"embedding/rows": embedding, "embedding/sums": sums_of(embedding)}.items()
-            del embedding
-        for layer in layers:
-            for name, array in engine.arrange_layer(
-                checkpoint.config, checkpoint.layer(layer)
-            ).items():
-                yield f"{layer}/{name}", array
-        if layers.stop == pin.layers:
-            head = Head(tensor(FINAL_NORM), tensor(checkpoint.output_name))
-            for name, array in engine.arrange_head(checkpoint.config, head).items():
-                yield f"head/{name}", array
+        with ThreadPoolExecutor(1) as beside:
+            # These two are the largest tensors, so they are read while the layers are.
+            ends = [beside.submit(embedding)] if layers.start == 0 else []
+            ends += [beside.submit(head)] if layers.stop == pin.layers else []
+            for layer in layers:
+                arranged = engine.arrange_layer(checkpoint.config, checkpoint.layer(layer))
+                yield from ((f"{layer}/{name}", array) for name, array in arranged.items())
+                del arranged
+            while ends:
+                yield from ends.pop(0).result().items()
 
     def open_slice(
         self,

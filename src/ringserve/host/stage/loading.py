@@ -34,6 +34,8 @@ SPARE_MEMORY = 0.03
 """Reading ahead leaves this share of the host's memory, or the kernel might kill a stage."""
 GIVE_WAY_S = 10.0
 """Weights are read faster than tiers shrink. One reading waits at most this long for them."""
+ROOM_BYTES = 16 << 20
+"""Free memory is looked at once for so many bytes, since a look costs as much as a small tensor."""
 _LOOK_S = 0.1
 
 
@@ -172,14 +174,17 @@ def _read(job: Launch | ReadAhead, descriptor: int, spare: float = 0) -> Layout:
     backend = backend_named(job.pin.backend)
     what = Path(job.folder), job.pin, _layers(job)
     layout = backend.layout(*what)
-    patience_s = 0 if backend.simulated else GIVE_WAY_S
+    patience_s, room = 0 if backend.simulated else GIVE_WAY_S, 0
     with open(descriptor, "wb", closefd=False) as file:
         for piece in weights.pack(layout, backend.read_weights(*what)):
-            while patience_s > 0 and _is_short(len(piece), SPARE_SHARE):
-                time.sleep(_LOOK_S)
-                patience_s -= _LOOK_S
-            if spare and _is_short(len(piece), spare):
-                raise RingserveError("the host's memory has no room for the weights")
+            if len(piece) > room:
+                room = max(len(piece), ROOM_BYTES)
+                while patience_s > 0 and _is_short(room, SPARE_SHARE):
+                    time.sleep(_LOOK_S)
+                    patience_s -= _LOOK_S
+                if spare and _is_short(room, spare):
+                    raise RingserveError("the host's memory has no room for the weights")
+            room -= len(piece)
             file.write(piece)
     return layout
 
