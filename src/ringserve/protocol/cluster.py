@@ -75,7 +75,11 @@ class Cluster:
 
         def read() -> None:
             self._read_settings()
-            self._followed[role] = self._read_credentials(role)
+            new, old = self._read_credentials(role), self._followed.get(role)
+            # The old contexts trust the old authorities, so they must not outlive a revocation.
+            if new.problem and old and new.standing.authorities in (None, old.standing.authorities):
+                raise RingserveError(new.problem)
+            self._followed[role] = new
 
         read()
         keep_reading(read)

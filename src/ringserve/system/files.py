@@ -62,7 +62,8 @@ def keep_reading(read: Callable[[], object], every_s: float = REREAD_S) -> None:
                 read()
                 failure = ""
             except Exception as error:  # Or no later change, such as a revoked key, would count.
-                if failure != (failure := type(error).__name__):
+                cause = str(error) if isinstance(error, RingserveError) else type(error).__name__
+                if failure != (failure := cause):
                     log.error("a file could not be read again: %s", failure)
 
     threading.Thread(target=repeat, name="reread", daemon=True).start()
