@@ -24,3 +24,22 @@ takes the largest bits as integers.
 
 The weights are hashed seven times on their way: three times by the command, in the source folder and as they are copied by
 the fetch, and twice by the reader that stages them. The copy is synced before staging begins, and the last stage builds a tokenizer.
+
+## Where the time goes
+
+On a machine that was fully loaded by other work, three reloads answered after 4.1, 4.9 and 3.8 s:
+
+| Phase | Seconds | Of which |
+|---|---|---|
+| The command pins the folder | 1.1 to 1.2 | Imports 0.35, the tokenizer's proof 0.2, three hashes of 269 MB 0.6 |
+| Each host copies its share and syncs it | 0.75 | |
+| Each host stages its share | 1.0 to 1.5 | Asking how much memory is free, for each of 380 pieces: 0.4 |
+| The stages start | 0.4 | The last one's vocabulary 0.2 |
+| The probe, the trial and the first answer, beside 16 streams | 0.6 | |
+
+The reader now asks once in 16 MiB, and reads the embedding and the output head beside the layers. By itself, in three alternating runs on that machine,
+staging the second half took 0.53, 0.69 and 0.77 s, where it had taken 1.21, 1.13 and 1.11.
+
+**The limit is about 1.3 s, by estimate:** one start of Python, one hash and one synced copy of the file, one vocabulary, and three trips round a busy ring. What stands in the way of 2 s is that the five phases
+run in turn. Staging from the operator's folder while the copy is made would save 0.75 s, but a generation would then serve before its weights were safe from that folder's deletion.
+Proving the tokenizer beside the hashes would save 0.2 s, and make a large model's broken template wait minutes for its error. Neither was built.
