@@ -18,7 +18,7 @@ from ringserve.protocol.usage import (
     Query,
 )
 from ringserve.system.errors import OptionError, RingserveError
-from ringserve.usage.accounting import REPEATED, RESULTS, ROWS, TOKENS, WARMING
+from ringserve.usage.accounting import REPEATED, ROWS, TOKENS, WARMING, summary_columns
 from ringserve.usage.earlier.exports import CHANGED
 
 STAGE_COLUMNS = ("generation", "ring", "index", "host", "layers", ROWS, REPEATED)
@@ -32,8 +32,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         nargs="+",
         action="extend",
         metavar="KEY",
-        help="what a line is: request, or any of day (UTC), tenant, model, generation and stage, "
-        "as in --by tenant,model (default: stage)",
+        help="what a line is: request, or any of day (UTC), tenant, tier, model, generation and "
+        "stage, as in --by tenant,model (default: stage)",
     )
     parser.add_argument("--request", metavar="ID", help="only this completion")
     parser.add_argument("--generation", type=int, metavar="N", help="only this generation")
@@ -135,7 +135,7 @@ def _columns(by: tuple[Grouping, ...]) -> tuple[str, ...]:
     if "request" in by:
         return REQUEST_COLUMNS
     keys = [key for key in by if key != "stage"]
-    rest = STAGE_COLUMNS if "stage" in by else (ROWS, REPEATED, *TOKENS, *RESULTS)
+    rest = STAGE_COLUMNS if "stage" in by else summary_columns(by)
     return tuple(dict.fromkeys([*keys, *rest]))
 
 

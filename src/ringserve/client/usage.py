@@ -42,6 +42,8 @@ def _keys(words: str) -> tuple[Grouping, ...]:
         raise OptionError(f"--by takes {', '.join(known)}, not {words!r}")
     if "request" in keys and keys[1:]:
         raise OptionError("--by request goes alone: its lines have a tenant, model and time")
+    if "tier" in keys and "stage" in keys:
+        raise OptionError("--by tier counts tokens and results, which no stage has")
     return cast(tuple[Grouping, ...], keys)
 
 

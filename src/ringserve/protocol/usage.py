@@ -106,6 +106,7 @@ class Delivery(Struct, frozen=True, array_like=True):
     """`cached_tokens` is what the client is told, and has no row that any sending had run there."""
     n: Annotated[int, Meta(ge=1, le=256)] = 1
     """The choices of each prompt."""
+    flex: bool = False
 
 
 class Delivered(Struct, frozen=True, tag=True):
@@ -230,7 +231,7 @@ class Trouble(Struct, frozen=True, tag=True):
     text: str = ""
 
 
-Grouping = Literal["day", "tenant", "model", "generation", "stage", "request"]
+Grouping = Literal["day", "tenant", "tier", "model", "generation", "stage", "request"]
 Line = dict[str, int | str]
 
 

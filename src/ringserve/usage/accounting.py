@@ -20,7 +20,7 @@ fact that is dated before a period's end can change it.
 import math
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import ClassVar, get_args
 
 from msgspec import Struct
@@ -31,21 +31,21 @@ from ringserve.rows import CHOICE_SHIFT
 ROWS = "rows"
 REPEATED = "repeated_rows"
 WARMING = "warming_rows"
+FLEX = "flex"
 RESULTS = ("completed", "cancelled", "failed")
 TOKENS = ("prompt_tokens", "cached_tokens", "completion_tokens")
 RANKED: tuple[Result, ...] = get_args(Result)
 
 Measure = tuple[str, int, str]
 """A placement of a ring, a layer and `ROWS` or `REPEATED`: the rows that got that far and no
-further. Tokens and results have no ring and layer 0."""
+further. Tokens and results have layer 0, and in place of a ring nothing or `FLEX`."""
 Counts = defaultdict[Measure, int]
 Claim = tuple[float, int, int, int, int]
 """A date, a result's place in `RANKED`, and `TOKENS`."""
 Bits = int
 """A set of one choice's positions."""
 _RANKS = {result: rank for rank, result in enumerate(RANKED)}
-_PROMPT, _CACHED, _COMPLETION = (("", 0, name) for name in TOKENS)
-_RESULTS = [("", 0, name) for name in RANKED]
+_PROMPT, _CACHED, _COMPLETION = TOKENS
 
 
 class Attempt(Struct, array_like=True, gc=False):
@@ -126,6 +126,8 @@ class _Added(Struct, kw_only=True, array_like=True, gc=False):
     """From this date it is known as a resend of a request whose details have expired."""
     id_ending: tuple[float, str] = (NEVER, "")
     """The cached count that a request's id gains with its first token, and from what date."""
+    flex_at: float = NEVER
+    """From this date it is known as flex work."""
 
 
 class Request(_Added, array_like=True, gc=False):
@@ -204,14 +206,15 @@ class Request(_Added, array_like=True, gc=False):
                 rank = its_rank if its_rank > rank else rank
                 if its_completion > completion or not prompt:
                     prompt, completion = its_prompt, its_completion
+        tier = FLEX if self.flex_at < min(before, NEVER) else ""
         if rank >= 0:
-            counts[_RESULTS[rank]] += sign
+            counts[tier, 0, RANKED[rank]] += sign
         free: dict[int, Bits] = {}
         if prompt:
             cached, free = self._cached(claims, before)
-            counts[_PROMPT] += sign * prompt
-            counts[_CACHED] += sign * cached
-            counts[_COMPLETION] += sign * completion
+            counts[tier, 0, _PROMPT] += sign * prompt
+            counts[tier, 0, _CACHED] += sign * cached
+            counts[tier, 0, _COMPLETION] += sign * completion
         if self.outlived_at is not None and self.outlived_at < before:
             for attempt in self.attempts:
                 for layer, start, end in attempt.stretches(before):
@@ -330,6 +333,11 @@ class Request(_Added, array_like=True, gc=False):
         self.attempts = [attempt for of_choice in kept.values() for attempt in of_choice]
         self.has_shed |= bool(repeats)
         return repeats
+
+
+def summary_columns(by: Container[str]) -> tuple[str, ...]:
+    """Stages count rows, and do not know a request's tier."""
+    return (*(() if "tier" in by else (ROWS, REPEATED)), *TOKENS, *RESULTS)
 
 
 def claim_of(at: float, sent: Delivery) -> Claim:

@@ -98,6 +98,7 @@ class _News(msgspec.Struct, gc=False):
     completion_id: str = ""
     id_ending: tuple[float, str] = (NEVER, "")
     has_outlived: bool = False
+    flex_at: float = NEVER
 
 
 class Booking:
@@ -266,6 +267,7 @@ class Booking:
         news = self._about((delivery.request, delivery.generation), tenant, born, at)
         news.latest = max(news.latest, min(born, now + RETENTION_S))
         news.claims.append(claim_of(at, delivery))
+        news.flex_at = min(news.flex_at, at if delivery.flex else NEVER)
         by_choice = delivery.cached_by_choice
         if delivery.prompt_tokens and by_choice and by_choice is not True:
             found = by_choice, delivery.is_exact, delivery.n
@@ -427,6 +429,7 @@ class Booking:
         request = self._older.apply(key, request, news.first, news.latest)
         request.completion_id = request.completion_id or news.completion_id
         request.id_ending = min(request.id_ending, news.id_ending)
+        request.flex_at = min(request.flex_at, news.flex_at)
         self._count(request, key[1], news.first, 1)
         if len(request.attempts) > MAX_ATTEMPTS:
             self._db.execute_many(

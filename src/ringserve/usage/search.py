@@ -15,14 +15,14 @@ from datetime import UTC, datetime
 
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.fence import written_name
-from ringserve.protocol.usage import Answer, Gap, Line, Query
+from ringserve.protocol.usage import NEVER, Answer, Gap, Line, Query
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
 from ringserve.usage import final, gaps
 from ringserve.usage.accounting import (
+    FLEX,
     RANKED,
     REPEATED,
-    RESULTS,
     ROWS,
     TOKENS,
     WARMING,
@@ -30,6 +30,7 @@ from ringserve.usage.accounting import (
     Measure,
     Request,
     by_stage,
+    summary_columns,
 )
 from ringserve.usage.earlier.exports import OldExport
 from ringserve.usage.runs import make_gap
@@ -56,8 +57,8 @@ FOR_EVER = 3600.0 * 2**29
 UNSURE = "the loader cannot tell whether its store has lost anything; see `ringserve status`"
 
 _OWN = tenant_id(OWN_TENANT)
-_Group = tuple[int, int, str, int]
-"""Day, tenant, model and generation. Each is 0 or empty unless the query is by it."""
+_Group = tuple[int, int, str, int, str]
+"""Day, tenant, model, generation and tier. Each is 0 or empty unless the query is by it."""
 _Cursor = tuple[float, bytes, int]
 
 
@@ -202,11 +203,12 @@ class Search:
             hour = self._read_totals(hour, math.floor(high / HOUR_S))
             yield False
 
-    def _group(self, day: int, tenant: int, generation: int) -> _Group:
+    def _group(self, day: int, tenant: int, generation: int, tier: str) -> _Group:
         by = self._query.by
         by_generation = "generation" in by or "stage" in by
         model = self._model(generation) * ("model" in by)
-        return day * ("day" in by), tenant * ("tenant" in by), model, generation * by_generation
+        day, tenant = day * ("day" in by), tenant * ("tenant" in by)
+        return day, tenant, model, generation * by_generation, tier * ("tier" in by)
 
     def _model(self, generation: int) -> str:
         return self._models.get(generation, f"#{generation}")
@@ -234,7 +236,7 @@ class Search:
         wanted = {name: value for name, value in filters.items() if value is not None}
         day = "hour / 24" if "day" in by else "0"
         tenant = "tenant" if "tenant" in by else f"CASE WHEN tenant = {_OWN} THEN tenant ELSE 0 END"
-        place = "ring, layer" if "stage" in by else "'', 0"
+        place = "ring, layer" if "stage" in by or "tier" in by else "'', 0"
         with transaction(self._db):
             for *group, ring, layer, measure, amount, damaged in self._db.execute(
                 f"SELECT {day}, {tenant}, generation, {place}, measure, SUM(amount), "
@@ -301,8 +303,9 @@ class Search:
             self._sum(day, request.tenant, generation, counts)
 
     def _sum(self, day: int, tenant: int, generation: int, counts: dict[Measure, int]) -> None:
-        sums = self._sums[self._group(day, tenant, generation)]
+        usual, flex = (self._group(day, tenant, generation, tier) for tier in ("default", FLEX))
         for (ring, layer, measure), amount in counts.items():
+            sums = self._sums[flex if ring == FLEX else usual]
             sums[ring, layer, WARMING if tenant == _OWN else measure] += amount
 
     def _named(self, tenant: int) -> str:
@@ -320,19 +323,20 @@ class Search:
             for generation, name, stages in sorted(stored):
                 rings[generation][name] = stages
         idle_too = self._query == Query(generation=self._query.generation)
-        shown = ROWS, REPEATED, *TOKENS, *RESULTS
+        shown = summary_columns(by)
         measures = (ROWS, REPEATED, WARMING) if self._names_models else (ROWS, REPEATED)
         groups = set(self._sums)
         if idle_too:
             groups.update(
-                (0, 0, "", each) for each in rings if self._query.generation in (None, each)
+                (0, 0, "", each, "") for each in rings if self._query.generation in (None, each)
             )
         lines: list[Line] = []
-        for day, tenant, model, generation in groups:
-            sums = self._sums[day, tenant, model, generation]
+        for day, tenant, model, generation, tier in groups:
+            sums = self._sums[day, tenant, model, generation, tier]
             labels: Line = {
                 "day": utc(day * DAY_S)[:10],
                 "tenant": self._named(tenant),
+                "tier": tier,
                 "model": model,
                 "generation": generation,
             }
@@ -355,6 +359,7 @@ class Search:
             "result": result or "unknown",
             **_summary(counts, ROWS, REPEATED, *TOKENS),
             "attempts": sum(bool(each.stretches(self._until)) for each in request.attempts),
+            **({"tier": FLEX} if request.flex_at < min(self._until, NEVER) else {}),
         }
 
 
