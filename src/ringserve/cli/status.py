@@ -196,6 +196,8 @@ def _rings(rings: list[RingRow], stages: list[StageRow], everything: bool) -> li
             *(row.running, row.waiting, *(work if row.healthy else [""] * len(work))),
         )
 
+    flex_counts = sum(row.flex_running for row in rings), sum(row.flex_waiting for row in rings)
+    flex = ["Flex work besides: {:,} running, {:,} waiting".format(*flex_counts)] * any(flex_counts)
     summary = []
     if not everything and len(rings) > MAX_ROWS:
         running = sum(row.running for row in rings)
@@ -218,7 +220,7 @@ def _rings(rings: list[RingRow], stages: list[StageRow], everything: bool) -> li
         "TOKENS/S",
     )
     header += ("TOKEN GAP", "CACHE", "CAPACITY", "LIMITED BY")
-    return summary + table(header, map(cells, rings))
+    return summary + table(header, map(cells, rings)) + flex
 
 
 def _placements(rings: list[RingRow], stages: list[StageRow], everything: bool) -> list[str]:

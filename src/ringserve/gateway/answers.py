@@ -79,7 +79,8 @@ class Answers:
     def hang_up(self, now: float, client: int) -> None:
         if request := self.requests.get(client):
             generation = request.draft.generation.number if request.draft else 0
-            self._tally.hung_up(now, self._router.model_of(request), generation)
+            if not request.is_flex:
+                self._tally.hung_up(now, self._router.model_of(request), generation)
             self._roster.close(request, "cancelled")
 
     def tokens(self, now: float, message: Tokens) -> None:
@@ -112,12 +113,13 @@ class Answers:
                 behind[request] = None
             elif not request.is_decoding:
                 request.note_decode(now, message.prefill_s.get(session, 0))
+            is_counted = not (is_known or request.arrival.ask.flex)
             if not index:
                 request.note_first_token(now, draft, message)
                 self._tally.first_token(now, request, draft)
-            elif not is_known and not draft.prompt.several:
+            elif is_counted and not draft.prompt.several:
                 tally.token_gap_s.observe(now - request.token_at)
-            tally.generation_tokens += not is_known and index >= draft.uncounted
+            tally.generation_tokens += is_counted and index >= draft.uncounted
             draft.tokens.append(token)
             if draft.transcript is not None:
                 draft.transcript += transcribed(token, text)

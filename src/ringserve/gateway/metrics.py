@@ -40,15 +40,17 @@ class _Page:
         self._models = core.tally.models or {"": ModelTally()}
         self._open = self._count(core.answers.requests.values())
         self._ringless = self._count(core.answers.waiting.values())
+        self._flex = self._count(core.answers.requests.values(), flex=True)
 
-    def _count(self, requests: Iterable[Request]) -> Counter[str]:
+    def _count(self, requests: Iterable[Request], *, flex: bool = False) -> Counter[str]:
         """Before the first assignment no name is known, and all count under the empty one."""
-        models = map(self._core.router.model_of, requests)
+        models = (self._core.router.model_of(each) for each in requests if each.is_flex == flex)
         return Counter(model if model in self._models else "" for model in models)
 
     def collect(self) -> Iterable[Metric]:
         yield from self._like_vllm()
         yield from self._own()
+        yield from self._tenants()
         yield from self._rings()
         yield from self._generations()
         yield from PROCESS_COLLECTOR.collect()
@@ -103,7 +105,7 @@ class _Page:
         count = self._ringless[model]
         for view in self._views(model):
             if view.healthy and view.report.waiting:
-                unanswered = sum(not request.made for request in view.sessions.values())
+                unanswered = sum(not (each.made or each.is_flex) for each in view.sessions.values())
                 count += min(unanswered, view.report.waiting)
         return min(count, self._open[model])
 
@@ -121,6 +123,7 @@ class _Page:
         yield self._gauge(f"{own}_healthy", "1 while some ring can answer.", core.serves)
         text = "Requests with no working ring."
         yield self._gauge(f"{own}_requests_without_ring", text, self._ringless.__getitem__)
+        yield self._gauge(f"{own}_flex_requests", "Open flex requests.", self._flex.__getitem__)
         # These count the whole gateway, and dashboards select every series by a model's name.
         oldest = next(iter(self._models))
         for name, text, value in (
@@ -158,6 +161,20 @@ class _Page:
             if self._tenant in (None, tenant):
                 refusals.add_metric((tenant, code), count)
         yield refusals
+
+    def _tenants(self) -> Iterator[Metric]:
+        name, by, text = "ringserve_gateway_tenant", ("tenant", "tier"), "Of whole answers."
+        prompts = CounterMetricFamily(f"{name}_prompt_tokens", text, labels=by)
+        answers = CounterMetricFamily(f"{name}_generation_tokens", text, labels=by)
+        first = HistogramMetricFamily(f"{name}_first_token_seconds", text, labels=by)
+        gap = HistogramMetricFamily(f"{name}_mean_gap_seconds", text, labels=by)
+        for labels, tally in self._core.tally.tenants.items():
+            if self._tenant in (None, labels[0]):
+                prompts.add_metric(labels, tally.prompt_tokens)
+                answers.add_metric(labels, tally.generation_tokens)
+                _add_histogram(first, [*labels], tally.first_token_s)
+                _add_histogram(gap, [*labels], tally.mean_gap_s)
+        yield from (prompts, answers, first, gap)
 
     def _cache_config(self) -> Metric:
         labels = [MODEL, "block_size", "num_gpu_blocks"]

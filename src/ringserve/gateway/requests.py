@@ -321,7 +321,9 @@ class Request:
         load = draft.generation.load
         born = self.born_at(load)
         if not draft.flowing:
-            return Delivery(*known, 0, 0, 0, str(self.completion_id(load)), born=born, flex=self.is_flex)
+            return Delivery(
+                *known, 0, 0, 0, str(self.completion_id(load)), born=born, flex=self.is_flex
+            )
         tokens = len(draft.prompt.tokens), sum(draft.cached_by_choice), draft.completion_tokens
         found = draft.cached_by_choice, self.sending, draft.is_exact, self.arrival.ask.extras.n
         fields = *known, *tokens, draft.completion_id, born, *found

@@ -195,7 +195,7 @@ class RingView:
 
     @property
     def flex_population(self) -> int:
-        return self.report.flex_running + self.report.flex_waiting + self.unreported_flex
+        return self.report.flex_sessions + self.unreported_flex
 
     @property
     def wait_s(self) -> float:

@@ -292,7 +292,7 @@ class Site:
     def fail(self, instruction: Fail) -> None:
         client = self._clients[instruction.client]
         error = instruction.error
-        tenant = client.arrival.tenant
+        tenant, flex = client.arrival.tenant, client.arrival.ask.flex
         client.arrival.account.error = error.code
         self._dismiss(client)
         if client.heading:
@@ -306,11 +306,13 @@ class Site:
             else:
                 client.connection.transport.abort()  # Its length shows that the body is cut.
         elif client.streaming or client.is_padded:
-            self._core.tally.refused(clock.now(), instruction.generation, tenant, error)
+            self._core.tally.refused(clock.now(), instruction.generation, tenant, error, flex=flex)
             self._log(error, {"tenant": tenant})
             client.fail(error)
         else:
-            self._refuse(client.connection, error, tenant, generation=instruction.generation)
+            self._refuse(
+                client.connection, error, tenant, generation=instruction.generation, flex=flex
+            )
 
     def leave(self) -> None:
         """End the answers that are made but not all written. The core has ended the others."""
@@ -353,8 +355,9 @@ class Site:
         tenant: str,
         headers: bytes = b"",
         generation: int = 0,
+        flex: bool = False,
     ) -> None:
-        self._core.tally.refused(clock.now(), generation, tenant, error)
+        self._core.tally.refused(clock.now(), generation, tenant, error, flex=flex)
         account = connection.current.account
         account.id = name = f"req-{secrets.token_hex(12)}"
         account.error = error.code
@@ -447,6 +450,7 @@ class Site:
         if exchange not in self._parsing:
             return
         waited_s = clock.now() - self._parsing.pop(exchange)[1]
+        flex = self._grant(tenant).flex or (isinstance(arrival, Arrival) and arrival.ask.flex)
         try:
             if isinstance(arrival, ApiError):
                 raise arrival
@@ -456,13 +460,13 @@ class Site:
             request_bytes = exchange.charged_bytes
             if size := _logprob_bytes(arrival.ask):
                 self.charge(exchange, size)
-            if arrival.ask.flex or self._grant(tenant).flex:
+            if flex:
                 arrival = replace(arrival, ask=replace(arrival.ask, flex=True))
                 size = max(exchange.charged_bytes, BUDGET_BYTES // self._max_connections)
                 self._flex.take(tenant, size)
                 self._flex_bytes[arrival.client] = size
         except ApiError as error:
-            self._refuse(connection, error.with_traceback(None), tenant)
+            self._refuse(connection, error.with_traceback(None), tenant, flex=flex)
             return
         hold, grant = partial(self._hold, exchange, request_bytes), self._grant(tenant)
         client = Reply(connection, arrival, self._bills, hold)

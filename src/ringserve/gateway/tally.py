@@ -71,7 +71,19 @@ class ModelTally:
 
 
 @dataclass(slots=True)
+class TenantTally:
+    """Of whole answers in one tier. The buckets are few, since tenants may be many."""
+
+    prompt_tokens: int = 0
+    generation_tokens: int = 0
+    first_token_s: Histogram = field(default_factory=lambda: Histogram((0.5, 2, 10, 60)))
+    mean_gap_s: Histogram = field(default_factory=lambda: Histogram((0.1, 0.2, 0.5)))
+
+
+@dataclass(slots=True)
 class Tally:
+    """Flex work counts only by tenant, so that it is no load and fires no alert."""
+
     replays: int = 0
     rings_left_early: int = 0
     restarts: int = 0
@@ -80,6 +92,10 @@ class Tally:
     """By error code."""
     refusals: Counter[tuple[str, str]] = field(default_factory=Counter)
     """By tenant and error code."""
+    tenants: defaultdict[tuple[str, str], TenantTally] = field(
+        default_factory=lambda: defaultdict(TenantTally)
+    )
+    """By tenant and tier."""
     models: dict[str, ModelTally] = field(default_factory=dict)
     generations: defaultdict[int, GenerationTally] = field(
         default_factory=lambda: defaultdict(GenerationTally)
@@ -101,6 +117,8 @@ class Tally:
         return self.models.get(model) or ModelTally()
 
     def first_token(self, now: float, request: Request, draft: Draft) -> None:
+        if request.is_flex:
+            return
         self.recent.began(request.arrived_at, draft.generation.number)
         if request.arrival.position:
             return  # The gateway that began the stream has counted it.
@@ -116,6 +134,13 @@ class Tally:
         prompt_tokens = len(draft.prompt.tokens)
         first_token_s = draft.first_token_at - request.arrived_at
         mean_gap_s = (now - draft.first_token_at) / (made - 1) if made > 1 else 0
+        tenant = self.tenants[request.arrival.tenant, "flex" if request.is_flex else "default"]
+        tenant.prompt_tokens += prompt_tokens
+        tenant.generation_tokens += draft.completion_tokens
+        tenant.first_token_s.observe(first_token_s)
+        tenant.mean_gap_s.observe(mean_gap_s)
+        if request.is_flex:
+            return
         model = self.of_model(draft.generation.model)
         model.finished[finish_reason(draft.finish)] += 1
         model.request_s.observe(now - request.arrived_at)
@@ -138,10 +163,14 @@ class Tally:
         self.of_model(model).cancelled += 1
         self._ended(now, generation, "cancelled")
 
-    def refused(self, now: float, generation: int, tenant: str, error: ApiError) -> None:
+    def refused(
+        self, now: float, generation: int, tenant: str, error: ApiError, *, flex: bool = False
+    ) -> None:
         """An error was sent in place of an answer. A client's mistake is no generation's fault."""
-        self.errors[error.code] += 1
         self.refusals[tenant, error.code] += 1
+        if flex:
+            return
+        self.errors[error.code] += 1
         if error.status == 429 or (error.status >= 500 and error.code != "not_implemented"):
             self._ended(now, generation, "refused", error.code)
 

@@ -424,6 +424,9 @@ class RingRow(Struct, frozen=True):
     cache_lent: float = 0
     """The share of the plan's `cache_rows` whose memory another generation has for now."""
     host_cache: TierUse = TierUse()
+    flex_running: int = 0
+    flex_waiting: int = 0
+    """These count in no other field but `tokens_per_s`."""
 
 
 class TrafficRow(Struct, frozen=True):

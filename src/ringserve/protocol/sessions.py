@@ -295,6 +295,10 @@ class RingReport(Struct, frozen=True, tag=True):
     flex_waiting: int = 0
     """Flex sessions with and without blocks. No figure of the ring's load counts them."""
 
+    @property
+    def flex_sessions(self) -> int:
+        return self.flex_running + self.flex_waiting
+
 
 GatewayToHead = Open | Resume | Cancel | Confirm | Wrote | Refused
 HeadToGateway = Tokens | Held | Ended | Progress | RingReport | Wrote | Refused

@@ -36,6 +36,8 @@ RING: Gauges[RingRow] = {
     "drained": ("1 while it is out for maintenance.", lambda ring: ring.drained),
     "sessions_running": ("Sessions that are running.", lambda ring: ring.running),
     "sessions_waiting": ("Sessions that have not started.", lambda ring: ring.waiting),
+    "flex_running": ("Flex sessions that hold cache.", lambda ring: ring.flex_running),
+    "flex_waiting": ("Flex sessions that hold none.", lambda ring: ring.flex_waiting),
     "wait_seconds": ("How long a new prompt would wait.", lambda ring: ring.wait_s),
     "token_gap_seconds": ("The recent gap between tokens.", lambda ring: ring.lap_s),
     "cache_used_ratio": ("The cache that is held or reserved.", lambda ring: ring.cache_used),

@@ -170,7 +170,7 @@ def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Esti
     """
     review = checks.review
     reports = [(ring, report) for ring in rings if (report := review.fleet.report(ring))]
-    sessions = sum(report.running + report.waiting for _, report in reports)
+    sessions = sum(report.running + report.waiting + report.flex_sessions for _, report in reports)
     at_first = _noted(checks).first("sessions", sessions)
     if rings and not any(report.healthy for _, report in reports):
         return 0, None  # Their answers wait at the gateways, where no head counts them.
@@ -178,7 +178,7 @@ def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Esti
     left_s = 0.0
     for ring, report in reports:
         drained_s, needed_s = drains.drained_s(review, ring), report.tokens_left * report.lap_s
-        begun = report.finished + report.running + report.waiting
+        begun = report.finished + report.running + report.waiting + report.flex_sessions
         quiet_s = _noted(checks).stalled_s(("turns", ring.id), (begun,))
         if quiet_s < min(LAST_TURN_S, spent_s - SETTLING_S) and not is_pressed:
             needed_s = max(needed_s, DRAIN_S - drained_s)

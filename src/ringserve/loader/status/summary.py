@@ -126,6 +126,8 @@ def _ring(review: Review, ring: LiveRing) -> RingRow:
             row,
             running=report.running,
             waiting=report.waiting,
+            flex_running=report.flex_running,
+            flex_waiting=report.flex_waiting,
             wait_s=report.wait_s,
             lap_s=report.lap_s,
             cache_used=report.cache_used,
