@@ -8,6 +8,7 @@
   copies are kept, under one digest. Otherwise all that follows the second copy could not be found.
 - The least recently used block is evicted first. Whoever uses a block uses its parent too, so a
   parent becomes idle no sooner than its children, and no block outlives its parent.
+- Blocks that only flex work has used go before all others. The same holds of their children.
 
 Blocks have entries in arrays, and no objects of their own, since the garbage collector would stop
 every stream while it walked a hundred thousand of those.
@@ -59,7 +60,9 @@ class KvCache:
         """The `serial` of the session that filled each block. Equal rows may have had several."""
         self.authors = np.zeros(blocks, np.uint64)
         """Unlike a writer, an author outlasts a fetch and a restart. See `rows.AUTHORED_STAMP`."""
+        self._is_flex = np.zeros(blocks, bool)
         self._idle: OrderedDict[_Idle, None] = OrderedDict()
+        self._idle_flex: OrderedDict[_Idle, None] = OrderedDict()
         """The longest idle first."""
         self._idle_from: dict[int, _Idle] = {}
         """The same, by their first blocks."""
@@ -125,7 +128,8 @@ class KvCache:
         self.held += len(prefix) - start
         while start < len(prefix):
             start += self._wake(prefix, start)
-        np.asarray(self._users)[np.array(prefix, np.intp)] += 1
+        np.asarray(self._users)[found := np.array(prefix, np.intp)] += 1
+        self._is_flex[found] &= session.request.flex
         own = self._take(blocks_for(len(session.tokens)) - len(prefix))
         session.blocks = prefix + array("I", own)
         session.shared_blocks = len(prefix)
@@ -158,6 +162,7 @@ class KvCache:
         for index in range(session.shared_blocks, session.returned // BLOCK_ROWS):
             self._add(blocks[index], session.digest(index), blocks[index - 1] if index else 0)
             self.writers[blocks[index]] = session.serial
+            self._is_flex[blocks[index]] = session.request.flex
             if not session.is_fetching:
                 self.authors[blocks[index]] = session.author
             session.shared_blocks += 1
@@ -173,8 +178,10 @@ class KvCache:
         shared, private = session.blocks[:count], session.blocks[count:]
         self.pool.give_back(private.tolist())
         np.asarray(self._users)[np.array(shared, np.intp)] -= 1
-        if unused := shared[self.in_use(shared) :]:
-            self._make_idle(unused)
+        unused = shared[self.in_use(shared) :]
+        flex_from = bisect_left(unused, True, key=self._is_flex.__getitem__)
+        for blocks in filter(None, (unused[:flex_from], unused[flex_from:])):
+            self._make_idle(blocks)
         self.held -= len(private) + len(unused)
         session.tenant.blocks -= len(session.blocks)
         session.blocks = array("I")
@@ -182,7 +189,7 @@ class KvCache:
 
     def _make_idle(self, blocks: "array[int]") -> None:
         idle = self._idle_from[blocks[0]] = _Idle(blocks, int(self.now))
-        self._idle[idle] = None
+        (self._idle_flex if self._is_flex[blocks[0]] else self._idle)[idle] = None
         self._idle_since[idle.second] += len(blocks)
 
     def is_among(self, stamps: survey.Stamps) -> bool:
@@ -228,7 +235,7 @@ class KvCache:
 
     def _no_longer_idle(self, idle: _Idle, count: int) -> None:
         if not idle.blocks:
-            del self._idle[idle]
+            del (self._idle_flex if idle in self._idle_flex else self._idle)[idle]
         if left := self._idle_since.pop(idle.second) - count:
             self._idle_since[idle.second] = left
 
@@ -236,7 +243,7 @@ class KvCache:
         """Evict from the ends of the longest idle prefixes, and return those blocks."""
         blocks: list[int] = []
         while (lacking := count - len(blocks)) > 0:
-            idle = next(iter(self._idle))
+            idle = next(iter(self._idle_flex or self._idle))
             gone = idle.blocks[-lacking:]
             del idle.blocks[-lacking:]
             if not idle.blocks:
@@ -275,4 +282,7 @@ class KvCache:
         assert len(self._by_key) <= len(self._keys), "a key has outlived its block"
         assert self.held == len(private) + len(users)
         assert self.held + self.pool.free + idle == self.pool.size, "a block is lost"
-        assert len(self._idle_from) == len(self._idle) <= idle
+        assert all(
+            not self._parents[each] or self._parents[each] in self._keys for each in self._keys
+        )
+        assert len(self._idle_from) == len(self._idle) + len(self._idle_flex) <= idle

@@ -101,7 +101,7 @@ class Mover:
     def spill(self, session: Session) -> None:
         """Have copies made of the session's whole blocks that have none."""
         session.spilled_blocks = session.shared_blocks
-        if not (self.index.quota and self._may_order):
+        if not (self.index.quota and self._may_order) or session.request.flex:
             return
         tenant = tenant_id(session.request.tenant)
         if run := self.index.extend(session.digest, session.shared_blocks, tenant):
