@@ -23,9 +23,9 @@ STEPS_A_STAGE = 1.5
 """Beside other work, the rows are divided into so many steps. Then they go round soonest."""
 LONE_DECODE = 0.4
 LONE_AIM = 0.95
-LONE_STEP = 1.5
+LONE_TRIP = 0.2
 """With no other work: the share of the time that decode aims for, its longest period as a share of
-the inter-token target, and a prefill step's size in `least_step_rows`."""
+the inter-token target, and a prefill step's trip as a share of the first token's target."""
 STARVED_S = 2.0
 MOST_PROMOTED = 64
 PROMOTED = Share(weight=0.1)
@@ -45,7 +45,10 @@ def next_step(epochs: Sequence[Epoch], flying_rows: float, now: float) -> list[N
         rows = flying_rows + queue.rows + len(work.queues.spare)
         rows /= STEPS_A_STAGE * len(budget.costs.stages)
         least = budget.least_step_rows
-        rows = LONE_STEP * least if is_alone else min(max(rows, least / 4, 1), least)
+        rows = min(max(rows, least / 4, 1), least)
+        if is_alone:
+            rows = budget.costs.trip.rows_within(LONE_TRIP * budget.limits.first_token_s)
+            rows = min(max(rows, least), MAX_STEP_ROWS)
         if flying_rows >= budget.window_rows(rows) or epoch.awaits_cost:
             continue
         spans, rows = ([], rows) if is_alone else work.batcher.take_spare(rows, Lane.PREFILL)

@@ -1,0 +1,97 @@
+"""Flex requests wait where others are refused, and leave a draining ring if they may."""
+
+import pytest
+
+from ringserve.gateway import metrics
+from ringserve.gateway.grants import Grant
+from ringserve.protocol.control import RingState
+from ringserve.protocol.sessions import Cancel, Ended, Progress
+from ringserve.protocol.usage import Delivery
+from tests.gateway.rig import END, LIMITS, SERVING, Rig, load
+
+FLEX = {"service_tier": "flex"}
+
+
+def test_flex_work_that_a_head_refuses_or_that_finds_the_rings_full_waits_for_any_time():
+    rig = Rig(load(1, a=SERVING))
+    client = rig.ask(**FLEX)
+    rig.report(1, "a", flex_waiting=LIMITS.sessions)
+    rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "overloaded", 1))
+    rig.wait(400)
+    assert len(rig.opens) == 1 and not client.error and not rig.status.held
+    rig.report(1, "a")
+    rig.wait(0.25)
+    rig.give(rig.opens[1], 0, finish=END)
+    assert client.finish and [each.flex for each in rig.sent[Delivery]] == [True]
+
+
+def test_flex_work_waits_for_a_ring_and_for_its_tenant_s_rate_and_then_for_a_stated_time():
+    rig = Rig(load(1, a=SERVING))
+    slow = [rig.ask("word " * 100, grant=Grant(tokens_per_minute=60), **FLEX) for _ in range(2)]
+    assert len(rig.opens) == 1 and not slow[1].error
+    rig.report(1, "a", healthy=False)
+    chat, flex = rig.ask(), rig.ask(**FLEX)
+    rig.wait(170)
+    assert chat.code == "no_ring" and not any(each.error for each in (flex, *slow))
+    rig.wait(20)
+    assert flex.code == "no_ring"
+
+
+def test_flex_work_takes_the_ring_that_has_the_least_of_it():
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    rig.report(1, "a", flex_running=4, flex_waiting=6)
+    for _ in range(30):
+        rig.ask("the same prompt", **FLEX)
+    assert sum(each.ring.ring == "a" for each in rig.opens) == 10
+
+
+@pytest.mark.parametrize(
+    ("options", "tokens", "moves"),
+    [
+        ({}, 0, True),
+        ({"stream": False}, 0, True),
+        ({"stream": False}, 2, True),
+        ({}, 2, False),
+        ({"key": "k"}, 0, False),
+        ({"generation": 1}, 0, False),
+    ],
+)
+def test_only_flex_work_that_nothing_ties_starts_again_on_new_weights(options, tokens, moves):
+    rig = Rig(load(1, a=SERVING))
+    client = rig.ask(**FLEX, **options)
+    [first] = rig.opens
+    for _ in range(45):
+        rig.hear(Progress(first.ring, [first.session], [first.session]))
+        rig.wait(1)
+    assert client.announced and client.announced.name is None
+    for index in range(tokens):
+        rig.give(first, index)
+    rig.assign(load(1, a=RingState.DRAINING), load(2, b=SERVING))
+    rig.wait(1)
+    assert [(each.ring.generation, each.generated) for each in rig.opens[1:]] == [(2, 0)] * moves
+    assert bool(rig.sent[Cancel]) == bool(rig.released) == moves and not client.error
+
+
+def test_an_answer_gives_up_its_tokens_for_new_weights_only_once():
+    rig = Rig(load(1, a=SERVING))
+    rig.ask(stream=False, **FLEX)
+    for old, new in (1, 2), (2, 3):
+        rig.give(rig.opens[-1], 0)
+        rig.assign(load(old, a=RingState.DRAINING), load(new, a=SERVING))
+        rig.wait(1)
+    assert [each.ring.generation for each in rig.opens] == [1, 2]
+
+
+def test_flex_work_shows_only_in_its_own_series():
+    rig = Rig(load(1, a=SERVING))
+    for _ in range(3):
+        rig.ask(**FLEX)
+    rig.wait(5)
+    rig.give(rig.opens[0], 0, finish=END)
+    lines = metrics.render(rig.core, 0, 0, None).decode().splitlines()
+    assert 'ringserve_gateway_flex_requests{model_name="m"} 2.0' in lines
+    assert 'ringserve_gateway_tenant_generation_tokens_total{tenant="t",tier="flex"} 1.0' in lines
+    counted = ("vllm:num_requests", "vllm:time_to", "vllm:request_success", "vllm:generation")
+    assert all(line.endswith(" 0.0") for line in lines if line.startswith(counted))
+    assert not rig.core.tally.recent.report(rig.now)
+    assert b"tier=" not in metrics.render(rig.core, 0, 0, "another")

@@ -1,0 +1,96 @@
+"""Flex work gets the time and the cache that other sessions leave, and is no load."""
+
+import pytest
+
+from ringserve.protocol.sessions import Share
+from tests.head.ring import Pipeline
+from tests.schedule.model_ring import ModelRing, Shape, offer
+
+SMALL = Shape(layers=(8,) * 4, row_us=20)
+
+
+def loops(ring, count, **fields):
+    requests = []
+
+    def ask(_=None):
+        requests.append(ring.ask(60, ring.rng.randint(10, 30), then=ask, **fields))
+
+    for _ in range(count):
+        ask()
+    return requests
+
+
+def made(requests):
+    return sum(each.count for each in requests)
+
+
+def test_chat_that_jumps_onto_a_ring_full_of_flex_work_is_on_time_and_flex_goes_on():
+    ring = ModelRing(SMALL)
+    flex = loops(ring, 1500, flex=True)
+    ring.run(5)
+    report, before = ring.report(1), made(flex)
+    assert report.flex_sessions == 1500 and report.flex_waiting > 0
+    assert (report.running, report.waiting, report.wait_s, report.cache_used) == (0, 0, 0, 0)
+    assert report.capacity_used < 0.01 and report.strain < 0.5
+    chat = offer(ring, 10, 4, 200, 15)
+    ring.run(8)
+    assert all(each.good for each in chat)
+    assert made(flex) > before + 2000 and all(each.refused > ring.now for each in flex)
+
+
+def test_flex_work_alone_gets_about_as_much_as_other_work_would():
+    totals = []
+    for flex in (False, True):
+        ring = ModelRing(SMALL)
+        requests = loops(ring, 250, flex=flex)
+        ring.run(12)
+        totals.append(made(requests))
+    assert totals[1] > 0.9 * totals[0]
+
+
+def test_chat_takes_the_cache_from_flex_answers_which_then_go_on():
+    ring = Pipeline(4, cache_rows=4000, checks=True)
+    flex = [ring.ask(300, 200, flex=True) for _ in range(20)]
+    ring.run(1)
+    chat = [ring.ask(900, 40) for _ in range(4)]
+    ring.run_dry()
+    assert all(each.good for each in chat) and all(each.finished for each in flex)
+    assert max(each.longest_gap for each in flex) > 1
+    assert ring.head.report(True, ring.now).preempted == 0
+
+
+def test_flex_work_evicts_no_prefix_of_other_work_while_it_has_its_own():
+    ring = Pipeline(4, cache_rows=4000, checks=True)
+    history = list(range(1600))
+    for prompt, flex in (history, False), (history[:800] + [7] * 500, True), *[(900, True)] * 9:
+        ring.ask(prompt, 2, flex=flex)
+        ring.run_dry()
+    again = ring.ask([*history, 1], 2)
+    ring.run_dry()
+    assert again.cached == 1600
+
+
+@pytest.mark.parametrize("share", [Share(sessions=2), Share(cache_rows=200)])
+def test_a_tenant_s_limits_make_its_flex_work_wait_and_leave_its_chat_alone(share):
+    ring = Pipeline(4)
+    flex = [ring.ask(100, 20, flex=True, share=share) for _ in range(10)]
+    ring.run(0.3)
+    assert ring.head.report(True, ring.now).flex_running == 2
+    chat = ring.ask(50, 2, share=share)
+    ring.run_dry()
+    assert chat.good and all(each.finished for each in flex)
+
+
+@pytest.mark.parametrize("drains", [False, True])
+def test_flex_work_waits_through_an_overload_unless_its_ring_drains(drains):
+    ring = Pipeline(4, row_s=4e-4)
+    flex = [ring.ask(50, 30, flex=True)]
+    ring.run(0.5)
+    chat = [ring.ask(30_000, 1, resumed=True) for _ in range(4)]
+    flex.append(ring.ask(50, 30, flex=True))
+    ring.head.closing.assigned(1, leaving=drains)
+    ring.run(40)
+    assert not chat[-1].finished and [each.finished for each in flex] == [drains] * 2
+    assert all(each.longest_standstill(ring.now) < 5 for each in flex)
+    ring.run_dry()
+    assert all(each.finished for each in (*chat, *flex))
