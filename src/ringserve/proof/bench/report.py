@@ -43,7 +43,7 @@ _HEADLINES = {
         *("offered_tokens_per_s", "good_tokens_per_s", "tokens_per_s", "rows_per_s"),
         *("possible_share", "refusal_ms.p99", "memory_mib.total"),
     ),
-    "flex": (*_CHAT, "worst_10_s.good_share", "reload.took_s"),
+    "flex": (*_CHAT, "worst_10_s.good_share", "reload.took_s", "fault.lost"),
     "cell": ("rings", "slowed", "good_share", "busiest_thread.total"),
     "tenant": ("small_tenant.good_share", "small_tenant.misses.refused", "rows_per_s"),
     "fleet": (

@@ -2,7 +2,8 @@
 
 A request is scored if it was due inside the window. It is good if it was answered in full and met
 all three limits. A refusal is a miss, and so is a request that had not ended when the run did.
-A whole reload, a fetch and an overload end sooner, and such a one is judged by what it had got.
+A whole reload, a fetch, an overload and flex work end sooner, and such a one is judged by what it
+had got.
 """
 
 import bisect
@@ -99,7 +100,7 @@ def score(record: Record) -> Figures:
     requests = [request for load in loads for request in load.requests]
     scored = [request for request in requests if traffic.warm_s <= request.due < traffic.end_s]
     is_whole_reload = record.cluster.get("reload", {}).get("whole")
-    if is_whole_reload or record.workload in ("weights", "overload", "cell"):
+    if is_whole_reload or record.workload in ("weights", "overload", "cell", "flex"):
         scored = list(map(as_if_ended, scored))
     answered = [request for request in scored if request.tokens]
     failures = [r for r in requests if r.error and r.error != UNFINISHED]

@@ -89,7 +89,9 @@ WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
     ),
     "flex": (
         "chat beside 1,000 closed loops of flex work; --rate 0 leaves those alone",
-        _CHAT | {"rate": 3000, "flex": 1000, "prompt_tokens": 256, "answer_tokens": 128},
+        _CHAT
+        | {"rate": 3000, "flex": 1000, "prompt_tokens": 256, "answer_tokens": 128}
+        | {"tail": 30},
     ),
     "cell": (
         "chat on 32 rings through the scenes of --scene, in slowed time with --slowed",
