@@ -26,7 +26,7 @@ SHELLS = {
     "gateway/api/responses": "",
     "head": "",
     "head/schedule": "",
-    "host/agent": "children data_plane keeping mail pool sender_process shell stages verify",
+    "host/agent": "children data_plane keeping mail pool shell stages verify",
     "host/health": "",
     "host/keeper": "handover messages process",
     "host/memory": "tally",

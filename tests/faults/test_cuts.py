@@ -2,6 +2,7 @@
 
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -43,17 +44,20 @@ def test_links_that_stall_or_break_lose_no_stream_and_no_row(
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["dies", "hangs"])
-def test_a_links_sender_that_fails_is_replaced_and_costs_no_stream(cluster, start, fault):
+def test_a_links_sender_that_fails_with_its_agent_costs_no_stream(cluster, start, fault):
     def senders():
-        family = cluster.node("h2").process.children(recursive=True)
-        return [each for each in family if " ".join(each.cmdline()).strip() == "ringserve sender"]
+        threads = Path(f"/proc/{cluster.node('h2').process.pid}/task").glob("*/comm")
+        return [each for each in threads if each.read_text() == "row sender\n"]
 
     run = start(cluster.plan(EAST, stand_in=BRISK), "--encrypt-rows")
     stages = cluster.stages()
     run.load_up(20, ONCE)
-    [sender] = senders()
-    sender.send_signal(fault)
-    wait_for(lambda: not sender.is_running(), "the sender to be gone")
+    assert len(senders()) == 1
+    if fault == signal.SIGKILL:
+        cluster.restart("h2")
+    else:
+        with cluster.paused("h2"):
+            time.sleep(CUT_S)
     run.answers()
     run.judge()
     assert cluster.stages() == stages and len(senders()) == 1

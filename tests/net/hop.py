@@ -2,11 +2,9 @@
 
 import asyncio
 import contextlib
-import os
 import queue
 import socket
 import threading
-from unittest.mock import Mock
 
 import uvloop
 
@@ -14,7 +12,6 @@ from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.data_plane import DataPlane
 from ringserve.host.agent.link import Links
 from ringserve.host.agent.mail import Mail
-from ringserve.host.net import sender_main
 from ringserve.host.stage.flags import ReadyFlags
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster, Settings
@@ -51,7 +48,7 @@ class Host:
         with contextlib.suppress(asyncio.CancelledError), self.listener:
             async with asyncio.TaskGroup() as tasks:
                 (mail := Mail()).listen(True)
-                plane = DataPlane(self.identity, self, self.drain, self.flags, tasks, self, mail)
+                plane = DataPlane(self.identity, self, self.drain, self.flags, tasks, mail)
                 self.plane = plane
                 self.pool = plane.open(RING, ROW_BYTES)
                 self._started.set()
@@ -74,16 +71,6 @@ class Host:
     def close(self):
         self.loop.call_soon_threadsafe(self._main.cancel)
         self._thread.join(WAIT_S)
-
-    def spawn(self, job, shared, *callbacks):
-        """A thread stands in for the sender's process."""
-
-        def run(channel):
-            with channel, contextlib.suppress(ConnectionError):
-                sender_main.main(channel, self.flags)
-
-        threading.Thread(target=run, args=[socket.socket(fileno=os.dup(shared[0]))]).start()
-        return Mock()
 
     def accepts_rows(self, host, origin):
         return self.welcomes

@@ -1,61 +1,64 @@
 """What the records of a link between machines are protected from."""
 
-import pytest
-from cryptography.exceptions import InvalidTag
+import random
+import socket
 
-from ringserve.host.net import cipher
+import pytest
+from pyaegis import Aegis256X4
+
+from ringserve.host.net._pump import LAST_ROWS, Reader, Writer
 from ringserve.host.net.cipher import decrypting, encrypting
 
-TAG_BYTES = 16
-SECRET, PREFIX, BODY = bytes(range(32)), b"prefix", b"rows" * 10
+pytestmark = pytest.mark.native
+PREFIX_BYTES = TAG_BYTES = 16
+SECRET, BODY = bytes(range(32)), b"rows" * 10
 
 
-def encrypted(encryptor):
-    into = bytearray(len(BODY) + TAG_BYTES)
-    call, nonce = next(encryptor)
-    call(nonce, BODY, PREFIX, into)
-    return bytes(into)
+def encrypted(sender, *bodies):
+    near, far = socket.socketpair()
+    with near, far:
+        writer, records = Writer((near,), encrypting(SECRET, sender)), []
+        for body in bodies:
+            writer.write((LAST_ROWS, 0, 1, body))
+            records.append(far.recv(PREFIX_BYTES + len(body) + TAG_BYTES, socket.MSG_WAITALL))
+        return records
 
 
-def decrypted(decryptor, record, prefix=PREFIX):
-    into = bytearray(len(record) - TAG_BYTES)
-    call, nonce = next(decryptor)
-    call(nonce, record, prefix, into)
-    return into
+def decrypted(sender, *records):
+    near, far = socket.socketpair()
+    with near, far:
+        near.sendall(b"".join(records))
+        reader, room = Reader((far,), decrypting(SECRET, sender), 1), memoryview(bytearray(40))
+        return [bytes(reader.read(lambda *_: room, None, None)[3]) for _ in records]
+
+
+def test_a_record_is_what_the_library_makes_of_its_body_its_prefix_and_its_number():
+    sizes = [0, 1, 63, 1024, 1025, 32_767, 32_768, 40_001]
+    bodies = [random.Random(size).randbytes(size) for size in sizes]
+    key, cipher = encrypting(SECRET)[0], Aegis256X4(TAG_BYTES)
+    for number, record in enumerate(encrypted("dialler", *bodies)):
+        nonce, prefix = number.to_bytes(32, "little"), record[:PREFIX_BYTES]
+        assert record == prefix + cipher.encrypt(key, nonce, bodies[number], prefix)
 
 
 def test_the_two_directions_share_no_keystream_and_a_reflected_record_fails():
-    there, back = (encrypted(encrypting(SECRET, end)) for end in ("dialler", "listener"))
-    assert there[:8] != back[:8]
-    assert decrypted(decrypting(SECRET, "dialler"), there) == BODY
-    with pytest.raises(InvalidTag):
-        decrypted(decrypting(SECRET, "listener"), there)
+    [there], [back] = (encrypted(end, BODY) for end in ("dialler", "listener"))
+    assert there[PREFIX_BYTES:][:8] != back[PREFIX_BYTES:][:8]
+    assert decrypted("dialler", there) == [BODY]
+    with pytest.raises(ConnectionError, match="changed"):
+        decrypted("listener", there)
 
 
-def test_a_record_cannot_be_played_again():
-    record, decryptor = encrypted(encrypting(SECRET, "dialler")), decrypting(SECRET, "dialler")
-    assert decrypted(decryptor, record) == BODY
-    with pytest.raises(InvalidTag):
-        decrypted(decryptor, record)
+@pytest.mark.parametrize("order", [(0, 0), (1, 0), (0, 2)], ids=["again", "moved", "dropped"])
+def test_a_record_passes_only_in_its_own_place(order):
+    records = encrypted("dialler", BODY, BODY, BODY)
+    assert decrypted("dialler", *records) == [BODY] * 3
+    with pytest.raises(ConnectionError, match="changed"):
+        decrypted("dialler", *(records[each] for each in order))
 
 
-@pytest.mark.parametrize("change", ["body", "prefix", "order"])
-def test_a_record_is_refused_with_another(change):
-    encryptor = encrypting(SECRET, "dialler")
-    first, second = encrypted(encryptor), encrypted(encryptor)
-    record = {"body": bytes([first[0] ^ 1]) + first[1:], "prefix": first, "order": second}[change]
-    with pytest.raises(InvalidTag):
-        decrypted(decrypting(SECRET, "dialler"), record, b"x" if change == "prefix" else PREFIX)
-
-
-def test_a_key_is_given_up_after_its_share_of_records(monkeypatch):
-    def ten():
-        encryptor = encrypting(SECRET, "dialler")
-        return [encrypted(encryptor) for _ in range(10)]
-
-    under_one_key = ten()
-    monkeypatch.setattr(cipher, "RECORDS_A_KEY", 4)
-    records, decryptor = ten(), decrypting(SECRET, "dialler")
-    same = [a == b for a, b in zip(records, under_one_key, strict=True)]
-    assert same == [True] * 4 + [False] * 6
-    assert [decrypted(decryptor, record) for record in records] == [BODY] * 10
+def test_a_record_fails_with_any_byte_changed():
+    [record] = encrypted("dialler", BODY)
+    for at in {*range(len(record))} - {4, 5, 6, 7}:  # With another size, it never ends.
+        with pytest.raises(ConnectionError, match="changed"):
+            decrypted("dialler", record[:at] + bytes([record[at] ^ 1]) + record[at + 1 :])

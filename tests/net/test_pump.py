@@ -11,7 +11,6 @@ from unittest.mock import Mock
 
 import msgspec
 import pytest
-from cryptography.exceptions import InvalidTag
 
 from ringserve.host.agent.arrivals import Arrivals
 from ringserve.host.net._pump import (
@@ -20,15 +19,17 @@ from ringserve.host.net._pump import (
     MAX_RECORD_BYTES,
     MAX_SOCKETS,
     PADDING,
+    ROWS,
     Reader,
     Writer,
     backlog_bytes,
 )
 from ringserve.host.net.cipher import decrypting, encrypting
-from ringserve.host.net.records import Inbox
+from ringserve.host.net.records import Inbox, new_outbox
 from ringserve.host.net.wire import Receiver
 from ringserve.host.stage.arena import frame_bytes
 from ringserve.host.stage.flags import Outcome
+from ringserve.proof.local import wait_for
 from ringserve.proof.simulator.data_plane import SimPool
 from ringserve.proof.simulator.flags import Flags
 from ringserve.protocol.fence import RingId
@@ -48,20 +49,24 @@ def pair():
         yield near, far
 
 
+def write_rows(writer, ticket, rows, record_bytes):
+    for at in range(0, len(rows), record_bytes):
+        kind = ROWS if at + record_bytes < len(rows) else LAST_ROWS
+        writer.write((kind, 0, ticket, rows[at : at + record_bytes]))
+
+
 def recorded(draw, secret):
     """The bytes of a link that carries three batches, and those batches' frames."""
     near, far = socket.socketpair()
     writer, frames = Writer((near,), encrypting(secret)), []
-    writer.pace(draw.randint(80, 500), 1 << 30, 1e9)
+    record_bytes = draw.randint(80, 500)
     with near, far:
         for ticket in range(3):
             batch = Batch(RING, 1, Lane.DECODE, ticket, draw.randint(1, 3))
             frames.append(draw.randbytes(frame_bytes(batch.rows, ROW_BYTES)))
             writer.write((HEADER, draw.random() < 0.5, ticket, msgspec.msgpack.encode(batch)))
             writer.write((PADDING, False, 0, bytes(draw.randrange(20))))
-            left = frames[-1]
-            while left:
-                left = left[writer.write((LAST_ROWS, False, ticket, left)) :]
+            write_rows(writer, ticket, frames[-1], record_bytes)
         return bytearray(far.recv(1 << 20)), frames
 
 
@@ -127,30 +132,38 @@ def test_a_link_has_a_bounded_number_of_sockets(pair, count):
         Writer(pair[:1] * count, None)
 
 
-def test_prefill_stops_at_the_window_and_at_an_order_and_decode_at_neither(pair):
-    bell, button = socket.socketpair()
-    with bell, button:
-        writer, run = Writer(pair[:1], None, bell.fileno()), (LAST_ROWS, False, 1, bytes(80_000))
-        writer.pace(10_000, 20_000, 1e9)
-        assert sum(writer.write(run, False, True) for _ in range(3)) == 20_000
-        pair[1].recv(1 << 20)
-        assert writer.write(run, False, True)
-        pair[1].recv(1 << 20)
-        button.send(b"+")
-        assert writer.write(run, False, True) == 0
-        assert writer.write(run) > 0
+def test_prefill_stops_at_the_window_and_decode_passes_it(pair):
+    def read():
+        return reader.read(lambda *_: memoryview(bytearray(10_000)), None, None)[:3:2]
+
+    outbox, reader, news = new_outbox(None), Reader(pair[1:], None, 1000), os.eventfd(0)
+    outbox.pace(10_000, 20_000, 1e9)
+    outbox.add(1, b"", bytes(80_000), 0, False, 0, 80_000)
+    with ThreadPoolExecutor(1) as thread:
+        serving = thread.submit(Writer(pair[:1], None).serve, outbox, news, 0, 1000, 1000)
+        try:
+            wait_for(lambda: backlog_bytes(pair[0]) >= 20_000, "a full window")
+            outbox.add(2, b"", bytes(20_000), 0, True, 0, 20_000)
+            os.eventfd_read(news)
+            wait_for(lambda: outbox.take_news()[0] == [2], "decode to leave")
+            passed = [(HEADER, 2), (ROWS, 2), (LAST_ROWS, 2)]
+            rest = [(ROWS, 1)] * 5 + [(LAST_ROWS, 1)]
+            assert [read() for _ in range(12)] == [(HEADER, 1), *[(ROWS, 1)] * 2, *passed, *rest]
+        finally:
+            outbox.close()
+    os.close(news)
+    assert serving.result() is None
 
 
-def test_a_receiver_hears_when_one_record_is_left(pair):
-    writer, nearly_whole, left = Writer(pair[:1], None), Mock(), 100_001
-    writer.pace(10_000, 1 << 30, 1e9)
-    while left:
-        left -= writer.write((LAST_ROWS, False, 7, bytes(left)))
-    run = Reader(pair[1:], None, 1).read(
-        lambda *_: memoryview(bytearray(100_001)), nearly_whole, None
-    )
-    assert run == (LAST_ROWS, False, 7, bytes(100_001))
-    nearly_whole.assert_called_once_with(7)
+@pytest.mark.parametrize("is_announced", [False, True])
+def test_a_receiver_hears_when_one_record_of_an_announced_batch_is_left(pair, is_announced):
+    writer, reader, nearly_whole = Writer(pair[:1], None), Reader(pair[1:], None, 1), Mock()
+    writer.write((HEADER, is_announced, 7, b""))
+    write_rows(writer, 7, bytes(100_000), 10_000)
+    for _ in range(2):
+        run = reader.read(lambda *_: memoryview(bytearray(100_000)), nearly_whole, None)
+    assert run == (LAST_ROWS, 0, 7, bytes(100_000))
+    assert nearly_whole.call_args_list == [((7,),)] * is_announced
 
 
 @pytest.mark.parametrize("steady", [False, True])
@@ -197,7 +210,7 @@ def test_a_lent_record_arrives_as_it_was_written_or_not_at_all(tcp_pairs, seed, 
         cross(draw.randint(1, 80))
     if forges:
         far[0].sendall(draw.randbytes(1000))
-        with suppress(InvalidTag, OSError):
+        with suppress(OSError):
             cross(80)
 
 

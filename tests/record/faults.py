@@ -56,7 +56,7 @@ class Faults:
             self.cluster.note("fault", how=f"{how} {word}", nodes=[host or word], began=began)
 
     def helpers(self):
-        for word in self.rng.sample(["keeper", "mirror", "sender", "weights", "reader"], 3):
+        for word in self.rng.sample(["keeper", "mirror", "weights", "reader"], 3):
             self.process(word)
 
     def ledger(self):

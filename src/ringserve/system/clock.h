@@ -1,5 +1,6 @@
 /* The clock of clock.py, for the C modules. */
 
+#pragma once
 #include <time.h>
 
 static inline double clock_now(void) {

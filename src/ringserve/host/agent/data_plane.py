@@ -17,17 +17,14 @@ import msgspec
 
 from ringserve.host.agent.arrivals import Arrivals
 from ringserve.host.agent.buffer import Buffer
-from ringserve.host.agent.children import Children
 from ringserve.host.agent.core import AgentCore
 from ringserve.host.agent.link import LinkOrder
 from ringserve.host.agent.mail import Mail
 from ringserve.host.agent.pool import Pool
-from ringserve.host.agent.sender_process import SenderProcess
 from ringserve.host.health.links import goes_back
 from ringserve.host.net import joining, timing
 from ringserve.host.net.meter import FRESH_S, Meter
 from ringserve.host.net.records import Inbox
-from ringserve.host.net.sender_main import Start
 from ringserve.host.net.wire import Receiver, Sender
 from ringserve.host.stage.flags import ReadyFlags
 from ringserve.protocol.control import LinkSpeed
@@ -54,11 +51,9 @@ class DataPlane:
         drain: Callable[[], None],
         flags: ReadyFlags,
         tasks: asyncio.TaskGroup,
-        children: Children,
         mail: Mail,
     ) -> None:
         self._mail = mail
-        self._children = children
         self._identity = identity
         self._core = core
         self._drain = drain
@@ -72,7 +67,7 @@ class DataPlane:
         self._failures: dict[tuple[str, str, Purpose], str] = {}
         self._outgoing: dict[str, Link] = {}
         self._incoming: dict[str, list[Link]] = {}
-        self._senders: dict[str, Sender | SenderProcess] = {}
+        self._senders: dict[str, Sender] = {}
         self._receivers: dict[str, tuple[Link, Arrivals[Pool], Receiver]] = {}
         self._sent_at: dict[str, float] = {}
         self.door = joining.Door(tasks)
@@ -94,9 +89,6 @@ class DataPlane:
 
     def close(self, ring: RingId) -> None:
         self._pools.pop(ring, None)
-        for sender in self._senders.values():
-            if isinstance(sender, SenderProcess):
-                sender.forget(ring)
 
     async def run(self) -> None:
         """Give back memory after a burst, a buffer at a time so that no batch waits for it."""
@@ -225,12 +217,8 @@ class DataPlane:
     def carry_out(self, order: LinkOrder) -> None:
         batch = order.batch
         pool = self._pools[batch.ring.unplaced]
-        sender = self._senders[order.host]
-        if isinstance(sender, SenderProcess):
-            sender.transmit(order, pool)
-        else:
-            frame = pool.frame(order.index, batch.rows, batch.attachment_bytes)
-            sender.send(order.ticket, batch, frame, order.flag)
+        frame = pool.frame(order.index, batch.rows, batch.attachment_bytes)
+        self._senders[order.host].send(order.ticket, batch, frame, order.flag)
 
     async def time_links(self, addresses: dict[str, str]) -> dict[str, LinkSpeed]:
         """Time each in turn. A link in use knows its speed, and one that fails is left out."""
@@ -238,7 +226,7 @@ class DataPlane:
         for host, address in addresses.items():
             delay_s, byte_s = self._core.links.measures.get(host, (0, 0))
             if not byte_s or clock.now() > self._sent_at.get(host, 0) + FRESH_S:
-                delay_s, byte_s = await timing.measure(self._identity, host, address, self._flags)
+                delay_s, byte_s = await timing.measure(self._identity, host, address)
             if byte_s:
                 speeds[host] = LinkSpeed(1 / byte_s, delay_s)
         return speeds
@@ -262,6 +250,7 @@ class DataPlane:
             endings.close()
             if sender := self._senders.pop(host, None):
                 sender.stop()
+                self._mail.remove_reader(sender.news.number)
                 self._core.links.closed(host)
                 self._feed(partial(self._core.row_link_changed, host, True, False))
 
@@ -270,11 +259,9 @@ class DataPlane:
         pool = self._pools[batch.ring.unplaced]
         return pool.is_sound(buffer.index, batch.rows, batch.attachment_bytes)
 
-    def _start_sender(self, link: Link, joined: joining.Sockets) -> Sender | SenderProcess:
+    def _start_sender(self, link: Link, joined: joining.Sockets) -> Sender:
         host = link.peer.name
-        sockets, secret = joined
         path = joined.path
-        ended = partial(self._wire_ended, link)
 
         def sent(ticket: int, byte_s: float) -> None:
             self._sent_at[host] = clock.now()
@@ -283,15 +270,9 @@ class DataPlane:
             self._core.links.sent(host, ticket)
             self._drain()
 
-        if secret:
-            helpers = self._children, self._mail, self._flags
-            return SenderProcess(*helpers, sockets, Start(secret, path), sent, ended)
-
-        def sent_soon(ticket: int, byte_s: float) -> None:
-            self._mail.post(partial(sent, ticket, byte_s), False)
-
-        sender = Sender(sockets, None, self._flags, Meter(path), sent_soon, ended)
+        sender = Sender(*joined, self._flags, Meter(path), sent, partial(self._wire_ended, link))
         sender.start()
+        self._mail.add_reader(sender.news.number, sender.collect)
         return sender
 
     async def _receive_rows(self, link: Link) -> None:

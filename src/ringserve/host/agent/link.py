@@ -22,7 +22,7 @@ from ringserve.rows import ENTRY, MAX_BATCH_ROWS
 WINDOW_ROWS = 4 * MAX_BATCH_ROWS
 """Of each lane. It keeps the wire busy while the event loop is not listening."""
 WINDOW_BATCHES = 64
-"""Of each lane. The channel to a sender's process holds this many while the sender is writing."""
+"""Of each lane."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -147,7 +147,7 @@ class Shell:
         self._core = core
         self._flags = ReadyFlags(memory_file("ringserve-flags"))
         self._mail = mail = Mail()
-        self.data_plane = DataPlane(identity, core, self._drain, self._flags, tasks, children, mail)
+        self.data_plane = DataPlane(identity, core, self._drain, self._flags, tasks, mail)
         self._reporter = reporter
         self._children = children
         self._courier = courier

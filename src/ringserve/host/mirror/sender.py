@@ -67,11 +67,11 @@ def records_of(order: Copy, stages: Mapping[int, Blocks], padded: bool = True) -
             saved = memoryview(blocks.save([block]))
             size = _wire_bytes(blocks) if padded else 0
             for start in range(len(saved), size, MAX_RECORD_BYTES):
-                yield Record(PADDING, False, ticket, _ZEROS[: size - start])
+                yield Record(PADDING, 0, ticket, _ZEROS[: size - start])
             for start in range(0, len(saved), MAX_RECORD_BYTES):
                 end = start + MAX_RECORD_BYTES
                 kind = ROWS if end < len(saved) else LAST_ROWS
-                yield Record(kind, False, ticket, saved[start:end])
+                yield Record(kind, 0, ticket, saved[start:end])
 
 
 def _wire_bytes(blocks: Blocks) -> int:

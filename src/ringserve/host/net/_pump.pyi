@@ -1,4 +1,5 @@
 from collections.abc import Callable
+from mmap import mmap
 from socket import socket
 
 from ringserve.host.net.cipher import Cipher
@@ -19,30 +20,47 @@ def backlog_bytes(sock: socket, /) -> int:
     gVisor does not say. There the socket's buffer is the window, and full buffers set the pace.
     """
 
-class Writer:
-    def __init__(self, sockets: tuple[socket, ...], cipher: Cipher | None, orders: int = -1, /):
-        """`orders` is a descriptor. While it is readable, the writer waits for nothing else."""
-
-    def pace(self, record_bytes: int, window_bytes: int, rate: float, /) -> None: ...
-    def write(
+class Outbox:
+    def __init__(
+        self, flags: mmap | None, clear_s: float, patience_s: float, min_run_bytes: int, /
+    ) -> None: ...
+    def add(
         self,
-        run: tuple[int, bool, int, memoryview],
-        steady: bool = False,
-        yields: bool = False,
-        waited: bool = False,
+        ticket: int,
+        header: bytes,
+        frame: memoryview,
+        hop: int,
+        is_decode: bool,
+        flag: int,
+        announce_at: int,
+        steady_until: float = 0,
         /,
-    ) -> int:
-        """Cut a run into records, send some of them, and return the body's bytes that have left.
+    ) -> None:
+        """The batch is announced when so many bytes of its frame have left, if any are left."""
 
-        One record leaves at least, unless the run `yields`: then each waits for the window, and
-        none leaves once there are orders. `waited` says that the link had no work just before.
-        """
+    def pace(self, record_bytes: int, window_bytes: int, rate: float, padding: int = 0, /) -> None:
+        """`rate` is in bytes a second. The link fills idle time with `padding` bytes."""
 
-    def rest(self, until: float, /) -> None: ...
-    def has_orders(self) -> bool: ...
-    def backlog(self) -> int: ...
-    def take_readings(self) -> list[tuple[int, bool, float]]:
-        """For `Meter.observe`."""
+    def take_news(self) -> tuple[list[int], list[tuple[int, bool, float]]]:
+        """The tickets that the link has finished with, and readings for `Meter.observe`."""
+
+    def take_record(
+        self, backlog: int, now: float, /
+    ) -> tuple[int, float, int, bytes] | int | None:
+        """For a wire that is no `Writer`: the next record, or else any flag that the wire is kept
+        free for, or 0. It is None if the outbox is empty."""
+
+    def close(self) -> None: ...
+
+class Writer:
+    def __init__(self, sockets: tuple[socket, ...], cipher: Cipher | None, /) -> None: ...
+    def write(
+        self, record: tuple[int, float, int, memoryview], steady: bool = False, /
+    ) -> None: ...
+    def serve(
+        self, outbox: Outbox, news: int, idle_bytes: int, idle_s: float, steady_s: float, /
+    ) -> None:
+        """Send its batches until it is closed, and write to the eventfd `news` when it has any."""
 
 class Reader:
     def __init__(self, sockets: tuple[socket, ...], cipher: Cipher | None, gap_s: float, /): ...
@@ -52,7 +70,7 @@ class Reader:
         nearly_whole: Callable[[int], None],
         waited: Callable[[float, float], None],
         /,
-    ) -> tuple[int, bool, int, memoryview]:
+    ) -> tuple[int, float, int, memoryview]:
         """Put one record at its destination, with those that follow it and continue its rows.
 
         `waited` hears from when until when a record that was due took over `gap_s`.

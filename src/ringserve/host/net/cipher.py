@@ -1,48 +1,36 @@
-"""AES-256-GCM for the records of a link between machines.
+"""AEGIS-256X4 for the records of a link between machines. `cipher.h` calls libaegis directly.
 
-- Each link has a fresh secret, which crosses inside TLS. Keys and later secrets are derived from
-  it under different labels, so no bytes serve as both.
-- Each direction has keys of its own, and an end only encrypts its own direction and decrypts the
-  other. So no nonce is used twice, and a reflected record fails.
+- Each link has a fresh secret, which crosses inside TLS. Each direction has a key of its own from
+  it, and an end only encrypts its own direction. So a reflected record fails.
 - A record's nonce is its number on the link, which is never sent. So a record that is changed,
   dropped, repeated or moved, on one socket or between them, fails its tag.
+- Unlike AES-GCM, this cipher sets no limit that a link could reach on the bytes under one key.
 """
 
-from collections.abc import Callable, Iterator
-from itertools import chain, count, repeat
 from typing import Literal
 
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
+from pyaegis._aegis_ffi import ffi, lib
 
 SECRET_BYTES = 32
-NONCE_BYTES = 12
-RECORDS_A_KEY = 1 << 16
-"""16 GiB at most, where TLS 1.3 allows one key 362 GiB (RFC 8446, section 5.5)."""
 
 End = Literal["dialler", "listener"]
-Cipher = Iterator[tuple[Callable[[bytes, memoryview, bytes, memoryview], int], bytes]]
-"""For each record in turn, a call and its nonce. The call takes the nonce, the body, the prefix and
-the place for its result. Taking the next runs no Python code, except at a change of key."""
+Cipher = tuple[bytes, int, tuple[int, ...]]
+"""The key, the size of the library's state, and the addresses of its three calls for a record."""
 
 
-def _derive(secret: bytes, label: str) -> bytes:
-    return HKDFExpand(SHA256(), SECRET_BYTES, f"ringserve rows {label}".encode()).derive(secret)
-
-
-def _under_each_key(secret: bytes, sender: End, call: str) -> Iterator[Cipher]:
-    secret = _derive(secret, f"from the {sender}")
-    for first in count(0, RECORDS_A_KEY):
-        nonces = map(int.to_bytes, range(first, first + RECORDS_A_KEY), repeat(NONCE_BYTES))
-        yield zip(repeat(getattr(AESGCM(_derive(secret, "key")), call)), nonces)
-        secret = _derive(secret, "next secret")
+def _cipher(secret: bytes, sender: End, way: str) -> Cipher:
+    key = HKDFExpand(SHA256(), SECRET_BYTES, f"ringserve rows from the {sender}".encode())
+    names = (f"aegis256x4_state_{call}" for call in ("init", f"{way}_update", f"{way}_final"))
+    calls = tuple(int(ffi.cast("uintptr_t", ffi.addressof(lib, name))) for name in names)
+    return key.derive(secret), ffi.sizeof("aegis256x4_state"), calls
 
 
 def encrypting(secret: bytes | None, sender: End = "dialler") -> Cipher | None:
     """A Unix socket has no secret, and so no cipher."""
-    return chain.from_iterable(_under_each_key(secret, sender, "encrypt_into")) if secret else None
+    return _cipher(secret, sender, "encrypt") if secret else None
 
 
 def decrypting(secret: bytes | None, sender: End = "dialler") -> Cipher | None:
-    return chain.from_iterable(_under_each_key(secret, sender, "decrypt_into")) if secret else None
+    return _cipher(secret, sender, "decrypt") if secret else None

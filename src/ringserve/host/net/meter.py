@@ -64,6 +64,11 @@ class Meter:
     def wants_padding(self, now: float) -> bool:
         return len(self._samples) < self._wanted_samples or now > self._samples[-1][0] + FRESH_S
 
+    def padding_bytes(self, now: float) -> int:
+        """How much would give the samples that it lacks."""
+        samples = max(self._wanted_samples - len(self._samples), 1)
+        return 2 * BURST_BYTES + samples * SAMPLE_BYTES if self.wants_padding(now) else 0
+
     def _take_sample(self, now: float) -> None:
         self._samples.append((now, self._bytes / self._seconds))
         self._bytes = 0

@@ -1,6 +1,6 @@
 """What one link sends next, and where its other end puts it. There is no I/O here.
 
-These decisions are made for a whole run of a batch's rows. `_pump.c` cuts a run into records.
+This decides for whole batches. `outbox.h` cuts them into records, and orders those by these rules.
 
 - Decode goes first. Prefill leaves only while no decode batch waits, and only as much as will have
   crossed before the next is due. So a decode batch waits for one record and one window at most.
@@ -13,17 +13,17 @@ These decisions are made for a whole run of a batch's rows. `_pump.c` cuts a run
 """
 
 from dataclasses import dataclass
+from mmap import mmap
 from typing import Generic, NamedTuple, Protocol, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
-from ringserve.host.net._pump import ABORT, HEADER, LAST_ROWS, PADDING, ROWS
-from ringserve.host.stage.flags import PATIENCE_S, Outcome
+from ringserve.host.net._pump import ABORT, HEADER, LAST_ROWS, PADDING, ROWS, Outbox
+from ringserve.host.stage.flags import PATIENCE_S
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import LinkError
-from ringserve.protocol.health import FULL_SIZE_BYTES
 from ringserve.protocol.ring import LEAD_S, Batch, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 
@@ -36,39 +36,22 @@ MIN_RUN_BYTES = 32 << 10
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Batch).decode
-_EMPTY = memoryview(b"")
 
 
 class Record(NamedTuple):
     """One record, or a run of a batch's rows that is described by its last record."""
 
     kind: int
-    announces: bool
-    """The receiver should now hand the batch on, with a ready flag."""
+    due_s: float
+    """If not 0, the receiver should now hand the batch on, since its rows are due in so long."""
     ticket: int
     """Which batch of this link it belongs to."""
     body: memoryview
 
 
-IDLE_PADDING = Record(PADDING, False, 0, memoryview(bytes(FULL_SIZE_BYTES)))
-"""It shows the other end that an idle link would carry rows."""
-
-
-class Turn(NamedTuple):
-    """What a link is to send next."""
-
-    run: Record
-    yields: bool = False
-    """Its records wait for the link's window, and stop when the link is handed another batch."""
-    flag: int = 0
-    """If not 0, the wire is kept free, and the run may leave only once this ready flag is set."""
-
-
 class Flags(Protocol):
-    def due_at(self, flag: int, /) -> float: ...
     def expect_soon(self, flag: int, /) -> None: ...
     def new(self) -> int: ...
-    def peek(self, flag: int, /) -> Outcome: ...
     def set(self, flag: int, /) -> None: ...
     def void(self, flag: int, /) -> None: ...
 
@@ -79,98 +62,21 @@ class Buffers(Protocol):
     def frame(self, index: int, rows: int, attachment_bytes: int, /) -> memoryview: ...
 
 
-@dataclass(slots=True, eq=False)
-class _Outgoing:
-    ticket: int
-    batch: Batch
-    unsent: memoryview
-    flag: int
-    to_announce: bool
-    header_sent_at: float | None = None
-
-    def rows(self, lead_bytes: int) -> Record:
-        """The run up to the batch's announcement, or else to its end."""
-        size = max(len(self.unsent) - lead_bytes, lead_bytes // 4, 1)
-        if self.to_announce and size < len(self.unsent):
-            return Record(ROWS, True, self.ticket, self.unsent[:size])
-        return Record(LAST_ROWS, False, self.ticket, self.unsent)
+def new_outbox(flags: mmap | None) -> Outbox:
+    """Without the memory of the host's ready flags, it takes only batches that are whole."""
+    return Outbox(flags, CLEAR_S, PATIENCE_S, MIN_RUN_BYTES)
 
 
-class Outbox:
-    """The batches in a link's window. The caller sends each `next_turn`, and calls `wrote`."""
-
-    def __init__(self, flags: Flags) -> None:
-        self._flags = flags
-        self._decode: dict[int, _Outgoing] = {}
-        self._prefill: dict[int, _Outgoing] = {}
-
-    def __len__(self) -> int:
-        return len(self._decode) + len(self._prefill)
-
-    def add(self, ticket: int, batch: Batch, frame: memoryview, flag: int) -> None:
-        lane = self._decode if batch.lane is Lane.DECODE else self._prefill
-        lane[ticket] = _Outgoing(ticket, batch, frame, flag, bool(flag))
-
-    def next_turn(self, rate: float, backlog_bytes: int, now: float) -> Turn | None:
-        """`rate` is the link's bytes a second, and `backlog_bytes` have yet to cross it."""
-        decode = self._next_of(self._decode, rate, now)
-        if decode and not decode.flag:
-            return decode
-        prefill = self._next_of(self._prefill, rate, now)
-        if not prefill or prefill.flag:
-            return decode or prefill
-        run = prefill.run
-        has_rows = run.kind in (ROWS, LAST_ROWS)
-        if decode:
-            room = int(rate * (self._flags.due_at(decode.flag) - CLEAR_S - now)) - backlog_bytes
-            if room < MIN_RUN_BYTES:
-                return decode
-            if has_rows and room < len(run.body):
-                run = Record(ROWS, False, run.ticket, run.body[:room])
-        return Turn(run, yields=has_rows)
-
-    def wrote(self, run: Record, size: int, now: float) -> bool:
-        """So many bytes of a turn's run have left. True if the link has finished with the batch."""
-        lane = self._decode if run.ticket in self._decode else self._prefill
-        each = lane[run.ticket]
-        if run.kind == HEADER:
-            each.header_sent_at = now
-        else:
-            each.unsent = each.unsent[size:]
-            each.flag = 0
-        if size < len(run.body):
-            return False
-        if run.announces:
-            each.to_announce = False
-        if finished := run.kind in (LAST_ROWS, ABORT):
-            del lane[run.ticket]
-        return finished
-
-    def _next_of(self, lane: dict[int, _Outgoing], rate: float, now: float) -> Turn | None:
+def order_for(
+    batch: Batch, frame: memoryview, flag: int, rate: float
+) -> tuple[bytes, memoryview, int, bool, int, int]:
+    """What `Outbox.add` takes after the ticket, on a link of so many bytes a second."""
+    announce_at = len(frame)
+    if flag:
         lead_bytes = int(rate * ANNOUNCE_S)
-        held_up: list[tuple[RingId, int]] = []
-        due = None
-        for each in lane.values():
-            hop = each.batch.ring, each.batch.stage
-            if hop in held_up:
-                continue
-            if each.header_sent_at is None:
-                announces = each.to_announce and len(each.unsent) <= lead_bytes
-                due_s = ANNOUNCE_S
-                if announces:
-                    due_s = min(max(self._flags.due_at(each.flag) - now, 0), LEAD_S)
-                    due_s += len(each.unsent) / rate
-                header = memoryview(_encode(replace(each.batch, due_s=due_s)))
-                return Turn(Record(HEADER, announces, each.ticket, header))
-            outcome = self._flags.peek(each.flag) if each.flag else Outcome.SET
-            if outcome is Outcome.VOID:
-                return Turn(Record(ABORT, False, each.ticket, _EMPTY))
-            if outcome is not Outcome.PENDING:
-                return Turn(each.rows(lead_bytes))
-            held_up.append(hop)
-            if not due and now < each.header_sent_at + PATIENCE_S:
-                due = Turn(each.rows(lead_bytes), flag=each.flag)
-        return due
+        announce_at = max(len(frame) - lead_bytes, lead_bytes // 4) * (len(frame) > lead_bytes)
+    hop = hash((batch.ring, batch.stage))
+    return _encode(batch), frame, hop, batch.lane is Lane.DECODE, flag, announce_at
 
 
 P = TypeVar("P", bound=Buffers)
@@ -236,7 +142,8 @@ class Inbox(Generic[P]):
             raise LinkError("a batch has fewer rows than its header says")
         if record.kind in (LAST_ROWS, ABORT):
             self._end(self._open.pop(record.ticket), whole=record.kind == LAST_ROWS)
-        elif record.announces and not arrival.flag:
+        elif record.due_s and not arrival.flag:
+            arrival.batch = replace(arrival.batch, due_s=record.due_s)
             arrival.flag = self._flags.new()
             self._listener.arrived(arrival)
 

@@ -21,30 +21,30 @@ POLL_S = 0.02
 _ANYTHING = msgspec.msgpack.Decoder()
 
 
-async def measure(
-    identity: Identity, host: str, address: str, flags: ReadyFlags
-) -> tuple[float, float]:
+async def measure(identity: Identity, host: str, address: str) -> tuple[float, float]:
     """The link's one-way delay and its cost for a byte, which is 0 if it could not be timed."""
     try:
         link = await dial(identity, address, "rows", host)
         try:
             joined = await joining.join(link, "", only_timing=True)
-            return joined.path.round_trip_s / 2, await _pad(joined, flags)
+            return joined.path.round_trip_s / 2, await _pad(joined)
         finally:
             link.abort()
     except (OSError, RingserveError):
         return 0, 0
 
 
-async def _pad(joined: joining.Sockets, flags: ReadyFlags) -> float:
+async def _pad(joined: joining.Sockets) -> float:
     meter = Meter(joined.path, SAMPLES)
-    sender = Sender(*joined, flags, meter, lambda *sent: None, lambda why: None)
+    sender = Sender(*joined, None, meter, lambda *sent: None, lambda why: None)
     sender.pads = True
     deadline = clock.now() + MAX_S
     try:
+        sender.collect()
         sender.start()
         while sender.pads and clock.now() < deadline:
             await asyncio.sleep(POLL_S)
+            sender.collect()
     finally:
         sender.stop()
     return meter.byte_s

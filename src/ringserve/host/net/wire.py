@@ -13,21 +13,20 @@
 import os
 import socket
 import threading
-from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Protocol
 
-from cryptography.exceptions import InvalidTag
+from setproctitle import setthreadtitle
 
-from ringserve.host.net._pump import MAX_RECORD_BYTES, PADDING, Reader, Writer
+from ringserve.host.net._pump import Reader, Writer
 from ringserve.host.net.cipher import decrypting, encrypting
 from ringserve.host.net.gaps import SHORT_S, STEADY_S, Gaps
 from ringserve.host.net.meter import Meter
-from ringserve.host.net.records import IDLE_PADDING, Outbox, Record, Turn
-from ringserve.host.stage.flags import Outcome, ReadyFlags
+from ringserve.host.net.records import Record, new_outbox, order_for
+from ringserve.host.stage.flags import ReadyFlags
 from ringserve.protocol.handshake import LinkError
-from ringserve.protocol.health import PAD_S, Intake
+from ringserve.protocol.health import FULL_SIZE_BYTES, PAD_S, Intake
 from ringserve.protocol.ring import Batch
 from ringserve.protocol.tcp import set_patience
 from ringserve.system import clock
@@ -35,13 +34,7 @@ from ringserve.system.linux import Descriptor, wake_on_time
 
 STEADY_FOR_S = 2.0
 """After the last batch that was no probe."""
-POLL_S = 0.005
-"""The longest sleep of a sender that has work which it cannot send."""
 LOCAL_BUFFER_BYTES = 4 << 20
-_PADDING = Record(PADDING, False, 0, memoryview(bytes(MAX_RECORD_BYTES)))
-
-Handed = tuple[int, Batch, memoryview, int]
-"""A batch's ticket, header, frame and ready flag."""
 
 
 def shut_down(sockets: Sequence[socket.socket]) -> None:
@@ -78,12 +71,9 @@ class _Thread:
             self._run()
         except (OSError, BufferError, LinkError) as error:
             why = str(error)
-        except InvalidTag:
-            why = "its bytes were changed on the way"
         finally:
             if not self._stopping:
-                with suppress(OSError):  # The agent may have hung up on a sender's process.
-                    self._ended(why)
+                self._ended(why)
             self._stopped.wait()  # Until then, the event loop may use the sockets' numbers.
             for sock in self.sockets:
                 sock.close()
@@ -101,109 +91,60 @@ class Destination(Protocol):
     def close(self) -> None: ...
 
 
-class Orders(Protocol):
-    """Where a sender gets its batches."""
-
-    def fileno(self) -> int:
-        """It is readable while there is something to take."""
-
-    def take(self) -> Handed | None: ...
-
-
-class Handover:
-    """`Orders` from another thread of this process."""
-
-    def __init__(self) -> None:
-        self._bell = Descriptor(os.eventfd(0, os.EFD_SEMAPHORE | os.EFD_CLOEXEC))
-        self._handed: deque[Handed | None] = deque()
-
-    def fileno(self) -> int:
-        return self._bell.number
-
-    def put(self, handed: Handed | None) -> None:
-        self._handed.append(handed)
-        os.eventfd_write(self._bell.number, 1)
-
-    def take(self) -> Handed | None:
-        os.eventfd_read(self._bell.number)
-        return self._handed.popleft()
-
-
 class Sender(_Thread):
+    """Its thread needs no interpreter, so a busy event loop cannot hold it up."""
+
     def __init__(
         self,
         sockets: Sequence[socket.socket],
         secret: bytes | None,
-        flags: ReadyFlags,
+        flags: ReadyFlags | None,
         meter: Meter,
         sent: Callable[[int, float], object],
         ended: Callable[[str], object],
-        orders: Orders | None = None,
     ) -> None:
-        """Without `orders`, it gets its batches from `send`."""
         super().__init__(sockets, ended)
         self.pads = False
         """It fills idle time with padding, until the meter wants no more."""
+        self.news = Descriptor(os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC))
+        """It is readable while there is something to `collect`."""
         self._meter = meter
         self._is_remote = bool(secret)
-        self._flags = flags
         self._sent = sent
-        self._outbox = Outbox(flags)
-        self._handover = Handover()
-        self._orders = orders or self._handover
-        self._pad_at = 0.0
-        self._steady_until = 0.0
-        self._writer = Writer(tuple(sockets), encrypting(secret), self._orders.fileno())
+        self._outbox = new_outbox(flags.memory if flags else None)
+        self._writer = Writer(tuple(sockets), encrypting(secret))
+        self.collect()
         if not secret:
             sockets[0].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LOCAL_BUFFER_BYTES)
 
     def send(self, ticket: int, batch: Batch, frame: memoryview, flag: int) -> None:
-        self._handover.put((ticket, batch, frame, flag))
+        steady_until = 0 if batch.probe else clock.now() + STEADY_FOR_S
+        self._outbox.add(ticket, *order_for(batch, frame, flag, self._meter.rate), steady_until)
+
+    def collect(self) -> None:
+        """Tell the meter what has crossed, and call `sent` for each batch that has left."""
+        meter = self._meter
+        with suppress(BlockingIOError):
+            os.eventfd_read(self.news.number)
+        tickets, readings = self._outbox.take_news()
+        for reading in readings:
+            meter.observe(*reading)
+        # Only a link between machines that is in use is worth its padding.
+        may_pad = self.pads or (self._is_remote and tickets)
+        padding_bytes = meter.padding_bytes(clock.now()) if may_pad else 0
+        self.pads = padding_bytes > 0
+        self._outbox.pace(meter.record_bytes, meter.window_bytes, meter.rate, padding_bytes)
+        for ticket in tickets:
+            self._sent(ticket, meter.byte_s)
 
     def stop(self) -> None:
         super().stop()
-        self._handover.put(None)
+        self._outbox.close()
 
     def _run(self) -> None:
+        setthreadtitle("row sender")
         wake_on_time()
-        meter, writer = self._meter, self._writer
-        while not self._stopping:
-            writer.pace(meter.record_bytes, meter.window_bytes, meter.rate)
-            self._take_orders()
-            self._take_turn(clock.now())
-            for reading in writer.take_readings():
-                meter.observe(*reading)
-
-    def _take_orders(self) -> None:
-        while self._writer.has_orders():
-            if handed := self._orders.take():
-                self._outbox.add(*handed)
-                if not handed[1].probe:
-                    self._steady_until = clock.now() + STEADY_FOR_S
-
-    def _take_turn(self, now: float) -> None:
-        writer = self._writer
-        turn = self._outbox.next_turn(self._meter.rate, writer.backlog(), now) or self._padding(now)
-        if turn is None:
-            writer.rest(now + POLL_S if self._outbox else self._pad_at)
-            return
-        run, yields, flag = turn
-        steady = now < self._steady_until
-        if flag and self._flags.wait(flag) is not Outcome.SET:
-            return
-        size = writer.write(run, steady, yields, flag != 0)
-        if size:
-            self._pad_at = now + (STEADY_S if steady else PAD_S)
-        if run.kind != PADDING and self._outbox.wrote(run, size, now):
-            self._sent(run.ticket, self._meter.byte_s)
-            # Only a link between machines that is in use is worth its padding.
-            self.pads = self._is_remote
-
-    def _padding(self, now: float) -> Turn | None:
-        self.pads = self.pads and self._meter.wants_padding(now)
-        if self.pads or now >= self._pad_at:
-            return Turn(_PADDING if self.pads else IDLE_PADDING, yields=True)
-        return None
+        self._writer.serve(self._outbox, self.news.number, FULL_SIZE_BYTES, PAD_S, STEADY_S)
 
 
 class Receiver(_Thread):

@@ -8,33 +8,15 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <errno.h>
-#include <linux/futex.h>
 #include <pthread.h>
-#include <sched.h>
-#include <stdatomic.h>
 #include <string.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 #include <sys/timerfd.h>
 
 #include "classes.h"
-#include "clock.h"
+#include "flags.h"
 
-#define WORDS (1 << 16)
-/* A word holds its flag's number with this bit until the flag is set. */
-#define PENDING_BIT (1u << 31)
-/* A waiter spins from this long before a flag is due until this long after, since a core that has
- * gone idle takes 50 to 150 us to wake. On the writer's own core it would only be in the way. */
-#define AWAKE_S 200e-6
 #define MAX_NOTICE_BYTES 1024
-
-enum { SET, PENDING, VOID };
-
-typedef struct {
-    _Atomic uint32_t words[WORDS];
-    _Atomic double due[WORDS];
-    _Atomic uint16_t writers_core[WORDS];
-} Shared;
 
 typedef struct {
     PyObject_HEAD
@@ -64,15 +46,6 @@ static void flags_dealloc(Flags *self) {
     free_object(self);
 }
 
-static int outcome_of(Shared *shared, uint32_t flag) {
-    uint32_t word = shared->words[flag % WORDS];
-    return word == flag ? SET : word == (flag | PENDING_BIT) ? PENDING : VOID;
-}
-
-static void wake_waiters(Shared *shared, uint32_t flag) {
-    syscall(SYS_futex, &shared->words[flag % WORDS], FUTEX_WAKE, INT_MAX);
-}
-
 static PyObject *flags_open(Flags *self, PyObject *number) {
     uint32_t flag = PyLong_AsUnsignedLong(number);
     if (PyErr_Occurred()) return NULL;
@@ -85,7 +58,7 @@ static PyObject *finish(Flags *self, PyObject *number, int outcome) {
     if (PyErr_Occurred()) return NULL;
     uint32_t word = outcome == SET ? flag : 0;
     if (atomic_compare_exchange_strong(&self->shared->words[flag % WORDS], &pending, word))
-        wake_waiters(self->shared, flag);
+        wake_sleepers(&self->shared->words[flag % WORDS]);
     Py_RETURN_NONE;
 }
 
@@ -109,13 +82,8 @@ static PyObject *flags_expect_soon(Flags *self, PyObject *number) {
     uint32_t flag = PyLong_AsUnsignedLong(number);
     if (PyErr_Occurred()) return NULL;
     expect(self->shared, flag, clock_now() + AWAKE_S);
-    wake_waiters(self->shared, flag);
+    wake_sleepers(&self->shared->words[flag % WORDS]);
     Py_RETURN_NONE;
-}
-
-static PyObject *flags_due_at(Flags *self, PyObject *number) {
-    uint32_t flag = PyLong_AsUnsignedLong(number);
-    return PyErr_Occurred() ? NULL : PyFloat_FromDouble(self->shared->due[flag % WORDS]);
 }
 
 static PyObject *flags_set_for(Flags *self, PyObject *number) {
@@ -133,19 +101,10 @@ static PyObject *flags_peek(Flags *self, PyObject *number) {
 static PyObject *flags_wait(Flags *self, PyObject *number) {
     uint32_t flag = PyLong_AsUnsignedLong(number);
     if (PyErr_Occurred()) return NULL;
-    Shared *shared = self->shared;
     Py_BEGIN_ALLOW_THREADS
-    double now = clock_now(), deadline = now + self->patience_s;
-    for (; outcome_of(shared, flag) == PENDING && now < deadline; now = clock_now()) {
-        double due = shared->due[flag % WORDS];
-        int may_spin = shared->writers_core[flag % WORDS] != sched_getcpu() && now < due + AWAKE_S;
-        if (may_spin && now >= due - AWAKE_S) continue;
-        double wake_at = may_spin ? due - AWAKE_S : deadline;
-        struct timespec sleep = timespec_of(Py_MIN(wake_at, deadline) - now);
-        syscall(SYS_futex, &shared->words[flag % WORDS], FUTEX_WAIT, flag | PENDING_BIT, &sleep);
-    }
+    await_flag(self->shared, flag, self->patience_s);
     Py_END_ALLOW_THREADS
-    return Py_NewRef(self->outcomes[outcome_of(shared, flag)]);
+    return flags_peek(self, number);
 }
 
 static PyMethodDef flags_methods[] = {
@@ -154,7 +113,6 @@ static PyMethodDef flags_methods[] = {
     {"void", (PyCFunction)flags_void, METH_O},
     {"expect", (PyCFunction)flags_expect, METH_VARARGS},
     {"expect_soon", (PyCFunction)flags_expect_soon, METH_O},
-    {"due_at", (PyCFunction)flags_due_at, METH_O},
     {"set_for", (PyCFunction)flags_set_for, METH_O},
     {"peek", (PyCFunction)flags_peek, METH_O},
     {"wait", (PyCFunction)flags_wait, METH_O},

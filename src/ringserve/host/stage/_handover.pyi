@@ -21,9 +21,8 @@ class Flags(Generic[_T]):
     def expect_soon(self, flag: int, /) -> None:
         """Wake whoever waits, since the flag is about to be set."""
 
-    def due_at(self, flag: int, /) -> float: ...
     def set_for(self, flag: int, /) -> float:
-        """`due_at` once the flag is set, and infinite until then."""
+        """When it was expected, once the flag is set, and infinite until then."""
 
     def peek(self, flag: int, /) -> _T: ...
     def wait(self, flag: int, /) -> _T:

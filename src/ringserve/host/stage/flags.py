@@ -32,10 +32,11 @@ class ReadyFlags:
         self.descriptor = descriptor
         os.ftruncate(descriptor, MEMORY_BYTES)
         outcomes = Outcome.SET, Outcome.PENDING, Outcome.VOID
-        flags = Flags(mmap.mmap(descriptor, MEMORY_BYTES), outcomes, PATIENCE_S)
+        self.memory = mmap.mmap(descriptor, MEMORY_BYTES)
+        flags = Flags(self.memory, outcomes, PATIENCE_S)
         self.expect, self.set, self.void = flags.expect, flags.set, flags.void
         self.peek, self.wait, self._open = flags.peek, flags.wait, flags.open
-        self.expect_soon, self.due_at, self.set_for = flags.expect_soon, flags.due_at, flags.set_for
+        self.expect_soon, self.set_for = flags.expect_soon, flags.set_for
         self._count = itertools.count()
 
     def new(self) -> int:

@@ -82,10 +82,6 @@ class MoveWeights(Struct, frozen=True, tag=True):
     """Be the host's helper for weights (see `weights.process`)."""
 
 
-class SendRows(Struct, frozen=True, tag=True):
-    """Be the sender of a link between machines (see `agent.sender_process`)."""
-
-
 class SendBlocks(Struct, frozen=True, tag=True):
     """Be the sender of a ring's mirror (see `mirror.sender`). Each order is answered `Ready`."""
 
@@ -94,7 +90,7 @@ class SendBlocks(Struct, frozen=True, tag=True):
     """The index, number of blocks and layout of each."""
 
 
-Job = Launch | ReadAhead | Inspect | MoveWeights | SendRows | SendBlocks
+Job = Launch | ReadAhead | Inspect | MoveWeights | SendBlocks
 
 
 class Run(Struct, frozen=True, tag=0, array_like=True):

@@ -26,7 +26,6 @@ from ringserve.backends.interface import ModelError
 from ringserve.backends.pieces import lacks
 from ringserve.backends.registry import backend_named, footprint
 from ringserve.host.mirror import sender as mirror_sender
-from ringserve.host.net import sender_main
 from ringserve.host.stage import loading
 from ringserve.host.stage._handover import Announcer
 from ringserve.host.stage.arena import Arena
@@ -44,7 +43,6 @@ from ringserve.host.stage.messages import (
     ReadAhead,
     Ready,
     SendBlocks,
-    SendRows,
     StageMessage,
 )
 from ringserve.protocol.fence import written_name
@@ -108,9 +106,7 @@ def _last_word(channel: socket.socket) -> Iterator[None]:
 
 
 def _do_errand(
-    job: ReadAhead | Inspect | MoveWeights | SendRows | SendBlocks,
-    channel: socket.socket,
-    shared: list[int],
+    job: ReadAhead | Inspect | MoveWeights | SendBlocks, channel: socket.socket, shared: list[int]
 ) -> None:
     if isinstance(job, ReadAhead):
         setproctitle("ringserve reader")
@@ -120,12 +116,9 @@ def _do_errand(
         channel.sendall(frame(_inspect(job)))
     elif isinstance(job, MoveWeights):
         weights_helper.main(*shared)
-    elif isinstance(job, SendBlocks):
+    else:
         setproctitle("ringserve mirror")
         mirror_sender.main(job, channel, shared)
-    else:
-        setproctitle("ringserve sender")
-        sender_main.main(socket.socket(fileno=shared[0]), ReadyFlags(shared[1]))
 
 
 def _inspect(job: Inspect) -> Ready | Failed:

@@ -9,7 +9,6 @@ from contextlib import suppress
 import psutil
 
 from ringserve.proof.local import Node, T
-from ringserve.proof.processes import title
 
 
 class MachineMeter:
@@ -76,9 +75,7 @@ class Meter:
         for role, pid in family:
             family += [("stage" if role == "agent" else role, child) for child in children[pid]]
             with suppress(psutil.Error):
-                process = psutil.Process(pid)
-                sends = title(process).startswith("ringserve sender")
-                values["agent" if sends else role, pid] = value(process)
+                values[role, pid] = value(psutil.Process(pid))
         return values
 
 

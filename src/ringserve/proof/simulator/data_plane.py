@@ -11,8 +11,8 @@ from ringserve.host.agent.arrivals import Arrivals
 from ringserve.host.agent.core import AgentCore
 from ringserve.host.agent.link import LinkOrder
 from ringserve.host.health.links import goes_back
-from ringserve.host.net._pump import ABORT, MAX_RECORD_BYTES, ROWS
-from ringserve.host.net.records import ANNOUNCE_S, IDLE_PADDING, Inbox, Outbox, Record
+from ringserve.host.net._pump import ABORT, MAX_RECORD_BYTES, PADDING
+from ringserve.host.net.records import ANNOUNCE_S, Inbox, Record, new_outbox, order_for
 from ringserve.host.stage.arena import BUFFERS, frame_bytes, rows_offset, write_table
 from ringserve.host.stage.flags import PATIENCE_S
 from ringserve.proof.simulator.flags import Flags
@@ -21,9 +21,11 @@ from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Process
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import Hello, Purpose
-from ringserve.protocol.health import PAD_S, Intake, Pulse
+from ringserve.protocol.health import FULL_SIZE_BYTES, PAD_S, Intake, Pulse
 from ringserve.protocol.ring import Lane, PeerMessage
 from ringserve.rows import ENTRY, Rows, Table
+
+IDLE_PADDING = Record(PADDING, 0, 0, memoryview(bytes(FULL_SIZE_BYTES)))
 
 
 class SimPool:
@@ -62,13 +64,6 @@ class SimPool:
         return bytes(self.frame(index, rows, size)[frame_bytes(rows, self._row_bytes) :])
 
 
-def first_record(run: Record, record_bytes: int) -> Record:
-    """A copy of the start of a run, as it would cross a socket."""
-    body = memoryview(bytes(run.body[:record_bytes]))
-    is_whole = len(body) == len(run.body)
-    return run._replace(body=body) if is_whole else Record(ROWS, False, run.ticket, body)
-
-
 def receive(inbox: Inbox[SimPool], record: Record) -> None:
     size = len(record.body)
     inbox.destination(record.kind, record.ticket, size)[:size] = record.body
@@ -79,7 +74,7 @@ class _Wire:
     """Writes records of a size, and at a speed, that are drawn for each connection."""
 
     def __init__(self, end: End, site: Site, flags: Flags, sent: Callable[[int], None]) -> None:
-        self.outbox = Outbox(flags)
+        self.outbox = new_outbox(flags.memory)
         self._end = end
         self._slowness = site.network.slowness
         self._flags = flags
@@ -87,8 +82,9 @@ class _Wire:
         self._busy = False
         self._looks_again = False
         draw = end.process.world.random.choice
-        self._record_bytes = draw([MAX_RECORD_BYTES // 7, MAX_RECORD_BYTES])
-        self._rate = draw([0.1, 1, 4]) * self._record_bytes / ANNOUNCE_S
+        record_bytes = draw([MAX_RECORD_BYTES // 7, MAX_RECORD_BYTES])
+        self.rate = draw([0.1, 1, 4]) * record_bytes / ANNOUNCE_S
+        self.outbox.pace(record_bytes, 1, self.rate)
         self._record_s = draw([0.00002, 0.0002])
         self._pad()
 
@@ -101,17 +97,15 @@ class _Wire:
         process = self._end.process
         if self._busy or not self._end.open:
             return
-        turn = self.outbox.next_turn(self._rate, 0, process.clock)
-        if turn and not turn.flag:
+        turn = self.outbox.take_record(0, process.clock)
+        if isinstance(turn, tuple):
             self._busy = True
-            record = first_record(turn.run, self._record_bytes)
-            self._end.send(record)
-            finished = self.outbox.wrote(turn.run, len(record.body), process.clock)
+            self._end.send(record := Record(*turn[:3], memoryview(turn[3])))
             record_s = self._record_s * self._slowness.get(process.machine, 1)
-            process.after(record_s, partial(self._written, record, finished))
-        elif self.outbox:
+            process.after(record_s, partial(self._written, record))
+        elif turn is not None:
             if turn:
-                self._flags.when_done(turn.flag, lambda outcome: process.after(0, self.write))
+                self._flags.when_done(turn, lambda outcome: process.after(0, self.write))
             self._look_again()
 
     def _look_again(self) -> None:
@@ -123,12 +117,12 @@ class _Wire:
             self._looks_again = True
             self._end.process.after(PATIENCE_S, look)
 
-    def _written(self, record: Record, finished: bool) -> None:
+    def _written(self, record: Record) -> None:
         self._busy = False
         if record.kind == ABORT:
             self._end.process.world.reached["rows that never came"] += 1
-        if finished:
-            self._sent(record.ticket)
+        for ticket in self.outbox.take_news()[0]:
+            self._sent(ticket)
         self.write()
 
 
@@ -222,7 +216,7 @@ class SimDataPlane:
         pool = self.pools[batch.ring.unplaced]
         frame = pool.frame(order.index, batch.rows, batch.attachment_bytes)
         wire = self._wires[order.host]
-        wire.outbox.add(order.ticket, batch, frame, order.flag)
+        wire.outbox.add(order.ticket, *order_for(batch, frame, order.flag, wire.rate))
         wire.write()
 
     def accept(self, end: End, hello: Hello) -> bool:
