@@ -74,7 +74,11 @@ def rows():
     for name, kind in ("microbatches", 1), ("prefill", 0):
         own = steps[steps[:, 2] == kind]
         show(f"{name}/s,rows,again", np.array([len(own), *own[:, 3:].sum(axis=0)]) / seconds, 1)
-    lost = sum(max(0, r.previous_tokens - r.cached_tokens - 15) for r in requests if r.tokens)
+    trips = np.array([t for t in notes["trip"] if began <= t[0] < ended], float)
+    for name, kind in ("decode", 1), ("prefill", 0):
+        show(f"{name} trip,rows", trips[trips[:, 1] == kind].mean(axis=0)[[4, 2]], 3)
+    known = [r for r in requests if r.cached_tokens is not None]
+    lost = sum(max(0, r.previous_tokens - r.cached_tokens - 15) for r in known)
     show("lost cache rows/s", [lost / seconds])
     show("gbit", record.cluster["links"]["sent_gbit_per_s"].values(), 2)
 

@@ -69,6 +69,12 @@ def epochs(module):
         note("step", self.ring.generation, int(step.is_microbatch), rows, again)
         return old(self, step, epochs, at)
 
+    @wrap(module.Epoch, "receive")
+    def _(old, self, lane, number, at):
+        if (flight := old(self, lane, number, at)) and (step := flight.ends):
+            note("trip", int(step.is_microbatch), step.size.rows, step.waited_s, at - flight.sent_at)
+        return flight
+
 
 def regulator(module):
     @wrap(module.Regulator, "tick")
@@ -80,6 +86,8 @@ def regulator(module):
         sizes = *pace.microbatches, pace.step_rows, pace.prefill_rows_per_s, pace.transit_s
         errors = pace.budget.overhead_s, pace.budget.slowness, pace.cost.fixed_s, pace.cost.row_s
         note("tick", self._queues.streams, *sizes, *errors, self.wait_s, lacking, int(is_shut))
+        note("costs", *(x for c in pace.budget.costs.stages for x in (*c.terms, c.handover_s)))
+        note("links", *pace.budget.costs.links_row_s)
 
 
 def stalls(module):
