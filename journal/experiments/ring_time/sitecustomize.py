@@ -72,7 +72,9 @@ def epochs(module):
     @wrap(module.Epoch, "receive")
     def _(old, self, lane, number, at):
         if (flight := old(self, lane, number, at)) and (step := flight.ends):
-            note("trip", int(step.is_microbatch), step.size.rows, step.waited_s, at - flight.sent_at)
+            note(
+                "trip", int(step.is_microbatch), step.size.rows, step.waited_s, at - flight.sent_at
+            )
         return flight
 
 

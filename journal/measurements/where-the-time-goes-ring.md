@@ -1,0 +1,53 @@
+# Where the time goes: one ring through a reload
+
+Chat runs on 12 stages and six shaped hosts at 10 Gbit/s, with `device_gb = 73`, on real processes. Three clusters ran side by side, on 10 of an idle
+machine's 32 AMD EPYC cores each. Each column is one run with a fresh seed, and every answer was checked. [The script](../experiments/ring_time/run) logs each layer that a stage
+runs, each stall, and each step that the head sends.
+
+```sh
+taskset -c 0-9 journal/experiments/ring_time/run /tmp/stalled '10:3850:reload:73 --stalled 0.09 --tail 20'
+```
+
+## Before: 0.12.0
+
+0.6% of the CPU time was stolen. None of 22,083 answers was wrong.
+
+| | Stalled for 9% | Quiet | Quiet, past the knee | Limit |
+|---|---|---|---|---|
+| Offered, tokens/s | 3,943 | 3,800 | 4,237 | |
+| **Good, %; in the worst 10 s** | **60.4**; 8 | **95.0**; 67 | 84.4; 53 | |
+| Good tokens/s | 2,386 | 3,610 | 3,605 | 3,590 stalled; 4,770 quiet |
+| Refused; late first tokens; long mean gaps | 1,733; 526; 212 | 0; 191; 34 | 362; 467; 48 | |
+| **The reload, s** | **246** | **175** | 195 | 89 |
+| Weights staged: half, 90% and all stages, s | 10.8, 10.8, 10.8 | 10.7, 10.7, 10.7 | 10.8, 10.8, 10.8 | |
+| New stages ready | 12.3, 12.3, 12.3 | 12.2, 12.2, 12.2 | 12.4, 12.5, 12.5 | |
+| The first request goes to the new generation | 21.9 | 22.5 | 22.1 | |
+| Half, 90% and all of the old generation's remaining requests have ended | 63, 140, 245 | 59, 129, 174 | 59, 125, 194 | |
+| A typical request: queue, prefill, decode, s | 0.25, 1.34, 24.0 | 0.16, 1.23, 24.0 | 0.30, 1.31, 23.7 | 0, 0.2, 12.5 |
+| The slowest 1% by first token | 18.9, 2.3, 30.1 | 36.1, 2.0, 24.0 | 34.4, 3.9, 33.7 | |
+| **A stage's time, %:** decode | 42.4 | 41.2 | 44.1 | |
+| ... of which rows, at 40 µs each; the rest is each step's fixed cost | 11.3 | 14.6 | 15.6 | |
+| ... prefill | 35.9 | 47.3 | 45.9 | |
+| ... of which replayed, preempted and warming rows | 0.0 | 0.2 | 0.0 | |
+| ... idle | 12.1 | 11.6 | 10.0 | |
+| ... stalled | 9.5 | 0 | 0 | |
+| **A link's time, %:** decode, prefill, idle | 3.9, 9.3, 87 | 5.0, 12.0, 83 | 5.4, 12.6, 82 | |
+| Microbatches a second, and their rows | 40.0, 71 | 32.5, 112 | 34.9, 111 | 189 rows |
+| Prefill steps a second, and their rows | 10.5, 641 | 13.9, 626 | 10.3, 888 | |
+
+The twelve stages were within one point of each other in every share. A link's share is its counted rows at 13.8 µs each, which another run's byte counts gave.
+Nothing waits for a disk after the staging.
+
+**The limits.** The reload's is 12 s to stage and start, and then the longest answer, 800 tokens at a bare trip of 96.5 ms. A typical request's are the bare trips of its prompt and of its 130 tokens.
+A microbatch's is what goes round in 200 ms with free hops, at 0.55 ms a row. Those of goodput come from a model of the ring: with free hops when quiet, and with instant pauses when stalled.
+
+**Why the last were last.** No host lags another. A conversation stays on the generation that has its cache, so the reload ends with later turns that arrived 120 to 200 s into it.
+The slowest first tokens are prompts that were already late, and let others pass for up to 35 s.
+
+**What it shows.**
+
+- Stages are busy, so each must be given less to do. Three quarters of decode's time is the fixed cost of microbatches.
+- A stall costs twice. It takes 9.5% of a stage's time, and it lengthens trips, so microbatches shrink from 112 rows to 71. That takes another 16% at the same load.
+- The stalled head believed that it had room for about 5,000 rows of prefill a second, while it ran 6,700. In another run, each stage's learnt handover crept from 0.2 to 1.9 ms
+  in three minutes, since only stalled steps showed one.
+- In that other run, the door shut 40 s after the queue began to grow, when it was 7 s long.
