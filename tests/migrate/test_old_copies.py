@@ -124,18 +124,12 @@ def test_a_copied_store_waits_for_every_node_but_one_that_is_forgotten(only_copy
 
 
 @pytest.mark.parametrize("release", ["0.10.0"])
-@pytest.mark.parametrize("source", ["gateways", "hosts"])
-def test_keys_that_the_old_store_was_awaiting_are_not_lost(only_copy, cluster, release, source):
-    """As in the day after a recovery. For the hosts, both gateways have lost their logs too."""
+def test_keys_that_the_old_store_was_awaiting_are_not_lost(only_copy, cluster, release):
     seen = folders.unpack(release, cluster.root)
     awaiting = "UPDATE keys_clock SET recovered_until = sure + 3600"
     change(cluster.root, "keys", "DELETE FROM keys", awaiting)
-    for folder in cluster.folder.glob(f"{'agent' if source == 'gateways' else 'gateway'}-*/keys"):
-        shutil.rmtree(folder)
-    senders = ["gateway gw1", "gateway gw2"]
-    senders += (f"agent {path.parent.name[6:]}" for path in cluster.folder.glob("agent-*/keys"))
     folders.start(cluster)
-    folders.wait_for_logs(cluster, *senders)
+    folders.wait_for_logs(cluster, "gateway gw1", "gateway gw2")
     folders.wait_until_sound(cluster)
     wait_for(lambda: "keys_awaited" not in cluster.problems(), "unknown keys to be taken")
     assert resend_all(cluster, seen) == []

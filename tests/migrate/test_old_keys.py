@@ -1,7 +1,6 @@
 """Every format of the old store of keys and of the nodes' logs of them."""
 
 import asyncio
-import math
 import sqlite3
 import struct
 from contextlib import closing
@@ -81,7 +80,7 @@ def test_a_store_of_each_format_opens_whole(old, monkeypatch, since, rest):
     found = [key for batch in batches(old) for key in batch.keys]
     assert found == [Key(request, b"in", 3, AT, *rest) for request in requests]
     is_vouched_for = len(rest) > 1
-    assert keys.awaited(old, NO_RECOVERY).doubt_s == (0 if is_vouched_for else RETENTION_S)
+    assert keys.doubt_s(old, NO_RECOVERY) == (0 if is_vouched_for else RETENTION_S)
 
 
 def test_a_key_keeps_its_askers(old):
@@ -98,24 +97,12 @@ def test_a_store_of_a_later_format_is_refused(old):
         batches(old)
 
 
-@pytest.mark.parametrize(
-    ("returned", "dropped", "lacking"),
-    [
-        ("g1", (), {"g2"}),
-        ("g1,g2", (), set()),
-        ("g1,g2,forgotten g2", (), {"host h1", "host h2", "host h3"}),
-        ("g1,g2,host h1", ("g3",), {"host h2", "host h3"}),
-        ("g1,g2,host h1,host h2", ("g3",), set()),
-    ],
-)
-def test_the_logs_that_the_old_store_awaited_are_still_awaited(old, returned, dropped, lacking):
+@pytest.mark.parametrize(("recovered_at", "left_s"), [(AT - 60, 600), (AT - 30, RETENTION_S)])
+def test_the_day_after_a_recovery_goes_on(old, recovered_at, left_s):
+    """It begins again if the old keys had yet to hear of the journal's last recovery."""
     awaiting = f"UPDATE keys_clock SET recovered_at = {AT - 60}, recovered_until = {AT + 600}"
     change(old, *FORMAT_1, *FORMAT_4, awaiting)
-    for name in returned.split(","):
-        old.execute("INSERT INTO keys_returned VALUES (?)", (name,))
-    history = History([Term(7, 1)], [Recovery(AT - 60, ("g1", "g2"), ("h1", "h2", "h3"), dropped)])
-    awaited = keys.awaited(old, history)
-    assert (awaited.named - awaited.returned, awaited.doubt_s) == (lacking, 600 * bool(lacking))
+    assert keys.doubt_s(old, History([Term(7, 1)], [Recovery(recovered_at)])) == left_s
 
 
 def test_a_log_of_each_format_is_read_whole_but_for_its_torn_end(tmp_path):
@@ -129,18 +116,12 @@ def test_a_log_of_each_format_is_read_whole_but_for_its_torn_end(tmp_path):
         (tmp_path / name).write_bytes(data + b"torn")
     pages = list(takewhile(lambda page: page.keys, key_pages(tmp_path)))
     assert [key for page in pages for key in page.keys] == [
-        LoggedKey(bytes(16), 4, KEY, AT, 77, 5, 16, b"s" * 64),
+        LoggedKey(bytes(16), 4, KEY, AT, 77, 5, 16),
         *[LoggedKey(bytes(16), 3, KEY, AT, 77, 5)] * (PAGE + 1),
         LoggedKey(bytes(16), 2, KEY, AT, 77),
         LoggedKey(bytes(16), 1, KEY, AT),
     ]
-    assert max(len(page.keys) for page in pages) == PAGE and pages[0].begun_in == 0
-    (tmp_path / "begun").write_text("9")
-    assert next(key_pages(tmp_path)).begun_in == 9
-    (tmp_path / "5.hole").touch()
-    assert (
-        next(key_pages(tmp_path)).begun_in == next(key_pages(tmp_path / "x")).begun_in == math.inf
-    )
+    assert max(len(page.keys) for page in pages) == PAGE
 
 
 @pytest.mark.parametrize("release", folders.RELEASES)

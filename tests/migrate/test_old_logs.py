@@ -1,55 +1,43 @@
 """Which of the nodes' old logs of keys a leader believes, and when the nodes delete them."""
 
 import asyncio
-import math
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import msgspec
 import pytest
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from ringserve.idempotency.rules import RETENTION_S, Batch
 from ringserve.migrate.check import Check, Progress
 from ringserve.migrate.history import History, Recovery, Term
 from ringserve.migrate.keys import Awaited
-from ringserve.migrate.node import LoggedKey, Page, Shown
+from ringserve.migrate.node import LoggedKey, OldMark, Page, Shown
 from ringserve.proof.local import wait_for
-from ringserve.protocol.signing import Signer
 from tests.idempotency.desk import AT, term, until
 from tests.migrate import folders
 from tests.migrate.stores import converting
 
-SIGNER = Signer(Ed25519PrivateKey.generate())
-RECOVERED_IN = 7
 KEY = LoggedKey(bytes(16), 3, b"k" * 16, AT, 77, 5, 16)
 
 
-def signed(key):
-    fields = key.request, key.input_hash, key.generation, key.load_id, key.at, key.born, key.cached
-    text = b"ringserve key\0" + msgspec.msgpack.encode(fields)
-    return replace(key, signature=SIGNER.key.sign(text))
-
-
-def returned(folder, role, logged, begun_in=0):
-    """An old store awaits one log. Return the key's generation, and whether the wait is over."""
-    history = History([Term(RECOVERED_IN, 1)], [Recovery(AT, (), ())])
-    name = "host n" if role == "agent" else "n"
-    awaited = Awaited(600, frozenset({name}), frozenset(), RECOVERED_IN)
-    state = SimpleNamespace(recovered_at=AT, halted="")
-    core = Mock(state=state, signer=SIGNER, **{"fleet.joined.return_value": []})
-    said = [Shown([], True), *(Page([key], begun_in) for key in logged), Page([], begun_in)]
+def returned(folder, role, logged, recoveries=()):
+    """An old store is in doubt. Return the key's generation, and whether the doubt is over."""
+    history = History([Term(7, 1)], [*recoveries])
+    state = SimpleNamespace(recovered_at=history.recovered_at, halted="", gateways={"n": ""})
+    core = Mock(state=state, **{"fleet.joined.return_value": []})
+    said = [Shown([OldMark(1, 0)], True), *(Page([key]) for key in logged), Page([])]
 
     async def receive(*_):
         return said.pop(0)
 
     async def main():
-        async with term(folder, recovered_at=AT) as desk:
-            check = Check(Progress(history, awaited, True), core, desk.service, desk.writer)
+        async with term(folder, recovered_at=history.recovered_at) as desk:
+            await desk.service.commit((), lambda batch, *_: setattr(batch, "doubt_until", 600))
+            check = Check(Progress(history, Awaited(600), True), core, desk.service, desk.writer)
             link = Mock(peer=SimpleNamespace(role=role, name="n"), receive=receive, has_ended=False)
             talking = asyncio.create_task(check.converse(link))
-            await until(lambda: not said and not link.send.call_args.args[0].send_page)
+            await until(lambda: link.send.called and not link.send.call_args.args[0].send_page)
             await check._advance(check._progress)
             talking.cancel()
             is_over = await desk.generation(b"unknown") is not None
@@ -58,20 +46,12 @@ def returned(folder, role, logged, begun_in=0):
     return asyncio.run(main())
 
 
-@pytest.mark.parametrize(
-    ("begun_in", "is_over"), [(RECOVERED_IN - 1, True), (RECOVERED_IN, False), (math.inf, False)]
-)
-def test_a_gateway_s_log_on_a_new_disk_or_with_a_hole_ends_no_wait(tmp_path, begun_in, is_over):
-    assert returned(tmp_path, "gateway", [KEY], begun_in) == (3, is_over)
+def test_the_gateways_logs_end_the_doubt_unless_the_store_was_recovered(tmp_path):
+    assert returned(tmp_path, "gateway", [KEY], [Recovery(AT)]) == (3, False)
 
 
-@pytest.mark.parametrize(
-    ("copy", "outcome"),
-    [(signed(KEY), (3, True)), (replace(signed(KEY), generation=4), (None, False))],
-    ids=["signed", "altered"],
-)
-def test_a_host_returns_only_signed_keys(tmp_path, copy, outcome):
-    assert returned(tmp_path, "agent", [copy]) == outcome
+def test_a_host_returns_no_keys(tmp_path):
+    assert returned(tmp_path, "agent", [KEY]) == (None, False)
 
 
 @pytest.mark.parametrize("order", [1, -1])

@@ -7,26 +7,23 @@ it takes a node's word with no signature, but only for a day.
 
 import asyncio
 import logging
-import math
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 from typing import NoReturn
 
 import msgspec
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec import Struct
 from msgspec.structs import replace
 
-from ringserve.idempotency.rules import Batch, Facts, Key
+from ringserve.idempotency.rules import RETENTION_S, Batch, Facts, Key
 from ringserve.idempotency.service import KeyService
 from ringserve.loader.core import Loader
 from ringserve.loader.review import listed
 from ringserve.log.errors import StoreError
 from ringserve.log.writer import Writer
 from ringserve.migrate.history import History
-from ringserve.migrate.keys import DAY_S, Awaited
+from ringserve.migrate.keys import Awaited
 from ringserve.migrate.node import PAGE, SILENT_S, LoggedKey, Order, Page, Shown
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.link import Link
@@ -72,7 +69,7 @@ class Check:
     def _is_over(self) -> bool:
         """The key clock began with the log, and no old key outlasts its first day."""
         batch = self._keys.present()
-        return bool(batch and batch.clock > DAY_S and self._core.sure)
+        return bool(batch and batch.clock > RETENTION_S and self._core.sure)
 
     async def run(self) -> NoReturn:
         if self._progress and self._is_of_old_store() and not self._progress.is_checked:
@@ -100,23 +97,21 @@ class Check:
                 return
             progress = replace(progress, is_checked=True)
         awaited = progress.awaited
-        returned = awaited.returned | self._returned
-        if awaited.named is None:
-            returned |= {name for role, name in self._blank if role == "gateway"}
+        blank = {name for role, name in self._blank if role == "gateway"}
+        returned = awaited.returned | self._returned | blank
         if awaited.for_s:
             progress = replace(progress, awaited=replace(awaited, returned=returned))
         if progress != before:
             await self._writer.append("upgrade", msgspec.msgpack.encode(progress), ALL_BEFORE)
             self._progress = progress
-        named = core.state.gateways.keys() if awaited.named is None else awaited.named
-        if named <= returned and (batch := self._keys.present()) and batch.doubt_s:
-            await self._keys.commit((), partial(_end_doubt, progress.history.recovered_at))
+        # After a recovery some logs may be lost too, so the doubt lasts out its day as it does now.
+        is_whole = core.state.gateways.keys() <= returned and not progress.history.recoveries
+        if is_whole and (batch := self._keys.present()) and batch.doubt_s:
+            await self._keys.commit((), _end_doubt)
 
     def _waiting(self, history: History) -> Problem | None:
-        enrolled, is_copy = (
-            set[tuple[str, str]](self._core.state.nodes()),
-            history.origin == "copied",
-        )
+        enrolled = set[tuple[str, str]](self._core.state.nodes())
+        is_copy = history.origin == "copied"
         absent = sorted(enrolled - self._shown - self._blank)
         if not absent or (2 * len(enrolled & self._shown) > len(enrolled) and not is_copy):
             return None
@@ -143,12 +138,11 @@ class Check:
             for part in filter(None, map(self._progress.history.lacking, shown.marks)):
                 core.halt(f"the {part} lacks commits that {peer.role} {peer.name} has seen")
         (self._shown if shown.marks else self._blank).add((peer.role, peer.name))
-        name = f"host {peer.name}" if peer.role == "agent" else peer.name
-        has_sent = False
+        has_log = peer.role == "gateway"
         while not link.has_ended:
-            if not has_sent and self._wants_log(name):
-                await self._take_log(link, name)
-                has_sent = True
+            if has_log and self._wants_log(peer.name):
+                await self._take_log(link)
+                has_log = False
             is_checked = self._progress and self._progress.is_checked and core.sure
             is_done = self._is_over() or bool(is_checked and not shown.has_keys)
             link.send(Order(is_done=is_done))
@@ -162,8 +156,7 @@ class Check:
             return bool(state.halted or state.recoveries)
         return bool(self._progress.awaited.for_s) and name not in self._progress.awaited.returned
 
-    async def _take_log(self, link: Link, name: str) -> None:
-        is_whole = True
+    async def _take_log(self, link: Link) -> None:
         while True:
             link.send(Order(send_page=True))
             page = await link.receive(_PAGE)
@@ -172,19 +165,13 @@ class Check:
             if not page.keys:
                 break
             keys = [*filter(_is_storable, page.keys)]
-            if link.peer.role == "agent":  # A host may make up no key.
-                signed = await asyncio.to_thread(_signed, self._core.signer.signers, keys)
-                is_whole, keys = is_whole and len(signed) == len(keys), signed
             await self._keys.commit([key.request for key in keys], partial(_merge, keys))
-        begun_before = self._progress.awaited.begun_before if self._progress else math.inf
-        is_new_disk = link.peer.role == "gateway" and page.begun_in >= begun_before < math.inf
-        if is_whole and not is_new_disk:
-            self._returned.add(name)
-        log.info("%s %s has sent its log of idempotency keys", link.peer.role, link.peer.name)
+        self._returned.add(link.peer.name)
+        log.info("gateway %s has sent its log of idempotency keys", link.peer.name)
 
 
-def _end_doubt(recovered_at: float, batch: Batch, stored: object, facts: Facts) -> None:
-    if batch.recovered_at == recovered_at:
+def _end_doubt(batch: Batch, stored: object, facts: Facts) -> None:
+    if not batch.recovered_at:
         batch.doubt_until = 0
 
 
@@ -208,16 +195,3 @@ def _is_storable(key: LoggedKey) -> bool:
     """A power loss may have ended a log with zeros."""
     is_short = max(len(key.request), len(key.input_hash)) <= 16
     return is_short and key.generation > 0 and abs(key.at) < 2**53
-
-
-def _signed(signers: tuple[bytes, ...], keys: list[LoggedKey]) -> list[LoggedKey]:
-    signed = []
-    for key in keys:
-        cached = None if key.cached < 0 else key.cached
-        fields = key.request, key.input_hash, key.generation, key.load_id, key.at, key.born, cached
-        text = b"ringserve key\0" + msgspec.msgpack.encode(fields)
-        for signer in signers:
-            with suppress(InvalidSignature):
-                Ed25519PublicKey.from_public_bytes(signer).verify(key.signature, text)
-                signed.append(key)
-    return signed

@@ -35,9 +35,6 @@ class Term(Struct, frozen=True):
 
 class Recovery(Struct, frozen=True):
     at: float
-    gateways: tuple[str, ...]
-    agents: tuple[str, ...]
-    dropped_gateways: tuple[str, ...] = ()
 
 
 class History(Struct):

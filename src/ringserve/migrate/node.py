@@ -1,13 +1,12 @@
 """An agent's or gateway's part in the upgrade from 0.10.0 or earlier.
 
-The node's old marks show whether the old store had lost commits, and its old log of idempotency
-keys may have what the store lacks. The node offers both over a link of their own, until a loader
-says that they are needed no more. `check` is the other end of that link.
+The node's old marks show whether the old store had lost commits, and a gateway's old log of
+idempotency keys may have what the store lacks. The node offers both over a link of their own, until
+a loader says that they are needed no more. `check` is the other end of that link.
 """
 
 import asyncio
 import logging
-import math
 import shutil
 import struct
 from collections.abc import Callable, Coroutine, Iterator
@@ -32,7 +31,7 @@ LOG_FORMATS = {
     ".v1": struct.Struct("<16s16sQd?"),
     ".v2": struct.Struct("<16s16sQd?Q"),
     ".v3": struct.Struct("<16sQ16sdQQ"),
-    ".v4": struct.Struct("<16sQ16sdQQi64s"),
+    ".v4": struct.Struct("<16sQ16sdQQi64x"),
 }
 
 Main = Callable[[asyncio.Event], Coroutine[Any, Any, None]]
@@ -68,15 +67,12 @@ class LoggedKey(Struct, frozen=True, array_like=True):
     load_id: int = 0
     born: int = 0
     cached: int = -1
-    signature: bytes = b""
 
 
 class Page(Struct, frozen=True):
     """An empty page ends the log."""
 
     keys: list[LoggedKey]
-    begun_in: float
-    """The term in which the log was begun. It is infinite if the log is missing or has a hole."""
 
 
 def upgrading(identity: Identity, state_dir: Path, main: Main) -> Main:
@@ -142,15 +138,14 @@ async def _offer(link: Link, state_dir: Path, marks: list[OldMark]) -> None:
 
 def key_pages(folder: Path) -> Iterator[Page]:
     """The log has a file for each hour. A torn last entry was never answered under."""
-    begun_in = _begun_in(folder)
     for path in sorted(folder.iterdir() if folder.exists() else (), reverse=True):
         if entry := LOG_FORMATS.get(path.suffix):
             with path.open("rb") as file:
                 while count := len(data := file.read(PAGE * entry.size)) // entry.size:
                     rows = entry.iter_unpack(data[: count * entry.size])
-                    yield Page([_key(path.suffix, *row) for row in rows], begun_in)
+                    yield Page([_key(path.suffix, *row) for row in rows])
     while True:
-        yield Page([], begun_in)
+        yield Page([])
 
 
 def _key(suffix: str, *fields: Any) -> LoggedKey:
@@ -158,14 +153,3 @@ def _key(suffix: str, *fields: Any) -> LoggedKey:
         return LoggedKey(*fields)
     request, input_hash, generation, at, _, *load_id = fields
     return LoggedKey(input_hash, generation, request, at, *load_id)
-
-
-def _begun_in(folder: Path) -> float:
-    if not folder.exists() or any(folder.glob("*.hole")):
-        return math.inf
-    try:
-        return float((folder / "begun").read_bytes())
-    except FileNotFoundError:
-        return 0  # Formats 1 and 2 have no term.
-    except ValueError:
-        return math.inf
