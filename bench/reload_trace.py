@@ -118,7 +118,7 @@ def figures(notes, seconds):
 
     device_s = seconds * (step[:, 2].max() + 1)
     decode, prefill = step[step[:, 3] == 0], step[step[:, 3] == 1]
-    warming, clients = opened[opened[:, 4] == 4], opened[opened[:, 4] != 4]
+    clients = opened[opened[:, 4] != 4]  # Without flex work.
     overrun_s = step[:, 5].sum() - len(step) * FIXED_S - step[:, 4].sum() * ROW_S
     return {
         "asked": len(clients),
@@ -127,7 +127,6 @@ def figures(notes, seconds):
         "refused": clients[:, 5].sum(),
         "streams": pair(tick, lambda rows: rows[:, 2].mean()),
         "prompt_rows/s": pair(clients, lambda rows: rows[:, 3].sum() / seconds),
-        "warm": warming[warming[:, 5] == 0, 3].sum() / seconds,
         "planned": pace[:, 5].mean(),
         "dec_fix%": 100 * len(decode) * FIXED_S / device_s,
         "dec_row%": 100 * decode[:, 4].sum() * ROW_S / device_s,

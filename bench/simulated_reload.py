@@ -336,7 +336,6 @@ def score(world, began, ended):
         "first_p99_s": np.quantile([each.first - each.arrived for each in served], 0.99),
         "reload_s": ended - began - AFTER_S,
         "read_krows": sum(each.prompt - each.cached for each in served) / 1000,
-        "warmed_krows": world.gateway.warming.rows / 1000,
     }
 
 

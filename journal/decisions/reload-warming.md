@@ -1,5 +1,7 @@
 # Warming a new generation's cache
 
+**Since 0.13.0** nothing is warmed: see [smaller-serving-path.md](smaller-serving-path.md).
+
 The problem: a reload's new cache is empty, just when two generations share the devices. A block can
 be found only once it has gone round the ring, so every chat that arrives meanwhile computes its system
 prompt again.

@@ -74,30 +74,6 @@ def test_an_old_cache_never_meets_new_weights(cluster, start, frozen):
     run.judge()
 
 
-@pytest.mark.parametrize("victim", ["h1", "gw1"], ids=["head", "gateway"])
-def test_a_crash_while_a_cache_is_warmed_changes_no_answer_and_no_bill(cluster, start, victim):
-    slow = BRISK | {"row_us": 100}
-    run = start(cluster.plan(EAST, stand_in=BRISK), "--gateways", 2, tenants=["ann", "bob"])
-    body = completion(5000, 5)
-    system = {"role": "system", "content": body.pop("prompt")}
-    for question in ("One", "Two"):
-        run.ask(body | {"messages": [system, {"role": "user", "content": question}]}, tenant="ann")
-    loading = in_background(cluster.load, cluster.plan(EAST, model=cluster.model(2), stand_in=slow))
-
-    def counts(column):
-        return {stage[column] for stage in cluster.json("usage", "--generation", 2)["stages"]}
-
-    wait_for(lambda: any(counts("warming_rows")), "some of the system prompt to have been read")
-    cluster.restart(victim)
-    assert loading.result().complete
-    body |= {"messages": [system, {"role": "user", "content": "Three"}]}
-    own, other = (run.ask(body, gateway=1, tenant=tenant) for tenant in ("ann", "bob"))
-    assert (own.generation, own.tokens[1] > 0, other.tokens[1]) == (2, True, 0)
-    run.judge()
-    billed = sum(prompt - cached + made - 1 for prompt, cached, made in (own.tokens, other.tokens))
-    assert counts("rows") == {billed}
-
-
 def test_loading_a_then_b_then_a_makes_three_generations(cluster, start):
     a, b = (cluster.plan(EAST, model=cluster.model(seed), stand_in=BRISK) for seed in (1, 2))
     run = start(a)

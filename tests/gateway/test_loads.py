@@ -53,7 +53,7 @@ def test_a_model_s_error_fails_the_trial_by_name_and_a_client_s_request_too():
     for opened in rig.opens:
         rig.give(opened, 0, b"the logits are not finite", finish=Finish.FAILED)
     [trial] = rig.status.trials
-    assert trial.final and not trial.answer and "not finite" in trial.problem
+    assert not trial.answer and "not finite" in trial.problem
     assert (client.code, client.heading) == ("model_error", None)
 
 
@@ -100,7 +100,7 @@ def test_a_load_that_cannot_chat_is_named_and_the_old_one_serves_on(tokenizer, c
     rig.tokenizer = tokenizer()
     rig.assign(load(1, a=SERVING), load(2, a=PLACING, on_trial="a"))
     [trial] = rig.status.trials
-    assert trial.final and cause in trial.problem and cause in rig.status.unready[2]
+    assert cause in trial.problem and cause in rig.status.unready[2]
     rig.ask()
     assert [opened.ring for opened in rig.opens] == [ring_id(1, "a")]
 

@@ -126,16 +126,6 @@ def test_a_rollback_bars_no_older_generation_of_another_model():
     assert rig.ask(model="n", generation=2).code == "generation_retired"
 
 
-@pytest.mark.parametrize(("name", "is_warmed"), [("m", True), ("n", False), ("o", False)])
-def test_a_load_is_warmed_with_its_own_model_s_prompts(name, is_warmed):
-    loads = load(1, a=SERVING), other(2, b=SERVING)
-    rig = serving(*loads)
-    for _ in range(5):
-        rig.ask(system="rules " * 100, model="m")
-    rig.assign(*loads, load(3, name=name, on_trial="c", c=PLACING), models=(*BOTH, name))
-    assert any(each.purpose == "warm" for each in rig.sent[Open]) == is_warmed
-
-
 def lines(rig, name):
     page = metrics.render(rig.core, 0, 0, None).decode()
     samples = (each for family in text_string_to_metric_families(page) for each in family.samples)
@@ -196,7 +186,6 @@ def test_two_models_on_one_host_take_turns_on_a_device_and_a_rollback_bars_only_
         "held_bytes",
         "replays_total",
         "restarts_total",
-        "warmed_rows_total",
         "stale_messages_total",
         "errors_total",
     ],

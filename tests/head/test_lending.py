@@ -42,9 +42,9 @@ def test_prompts_that_wait_for_a_reader_lose_nothing_with_a_link():
     assert all(each.finished for each in requests)
 
 
-def test_no_prompt_waits_for_another_tenants_or_for_warming():
+def test_no_prompt_waits_for_another_tenants_or_for_flex_work():
     ring = Pipeline(checks=True)
-    ring.ask([*OPENING, 1], 1, purpose="warm")
+    ring.ask([*OPENING, 1], 1, flex=True)
     requests = [ring.ask([*OPENING, 2], 1, tenant=tenant) for tenant in "tu"]
     ring.run_dry()
     assert all(each.good and each.cached < len(OPENING) / 2 for each in requests)

@@ -210,18 +210,13 @@ def test_refusals_and_rests_end_with_the_crowd_that_caused_them():
     assert not any(each.is_slowed for each in ring.head.work.tenants)
 
 
-def test_warming_takes_only_idle_time_and_a_trial_is_never_refused():
+def test_a_trial_is_never_refused():
     ring = small(sessions=2)
-    prompt = list(range(5000))
-    warm = ring.ask(prompt, 1, purpose="warm")
-    client, _ = ring.ask(100, 1), ring.ask(100, 1)
+    for _ in range(2):
+        ring.ask(100, 1)
     trial = ring.ask(10, 1, purpose="trial")
     ring.run_dry()
-    assert client.times[0] < warm.times[0]
     assert trial.finished and not refused(ring.requests.values())
-    later = ring.ask([*prompt, 1], 1)
-    ring.run_dry()
-    assert later.cached > 5000 - BLOCK_ROWS
 
 
 @pytest.mark.parametrize("fault", ["break_link", "break_gateway_link"])

@@ -124,7 +124,7 @@ class Node:
             model = assigned.load.plan.model
             if each.name in assigned.on_trial and each.head not in self.unreachable:
                 if model in self.mute_models:
-                    yield control.Trial(ring_id, problem="the template fails", final=True)
+                    yield control.Trial(ring_id, problem="the template fails")
                 else:
                     yield control.Trial(ring_id, b"odd" if model in self.odd_models else b"usual")
 

@@ -30,7 +30,6 @@ from ringserve.gateway.silences import REPORT_S, Silences
 from ringserve.gateway.states import HAS_FOUND_RING
 from ringserve.gateway.tally import Tally
 from ringserve.gateway.trials import Trials
-from ringserve.gateway.warming import Warming
 from ringserve.protocol import signing
 from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.control import (
@@ -44,7 +43,6 @@ from ringserve.protocol.control import (
     Join,
     Leave,
     Load,
-    Trial,
     Unreachable,
 )
 from ringserve.protocol.fence import Refused
@@ -94,7 +92,6 @@ class Gateway:
         self.placer = self.answers.placer
         self.roster = self.placer.roster
         self.saturation = Saturation()
-        self.warming = Warming(self.rings, self.router, self.placer.births, random, self.out)
         self.stopping = False
         self.left = False
         self.api_keys: KeysFile | None = None
@@ -140,17 +137,11 @@ class Gateway:
 
     def arrived(self, now: float, arrival: Arrival) -> None:
         if not self.router.canaries.holds(now, arrival):
-            self._admit(now, arrival)
+            self.answers.arrive(now, arrival)
 
     def _admit_early(self, now: float) -> None:
         for arrival in self.router.canaries.release(now):
-            self._admit(now, arrival)
-
-    def _admit(self, now: float, arrival: Arrival) -> None:
-        self.answers.arrive(now, arrival)
-        request = self.roster.requests.get(arrival.client)
-        if request and not (request.conversation.earlier_rows or request.is_flex):
-            self.warming.count(self.router.model_of(request), arrival.tenant, arrival.ask)
+            self.answers.arrive(now, arrival)
 
     def hung_up(self, now: float, client: int) -> None:
         self.router.canaries.hung_up(client)
@@ -199,8 +190,7 @@ class Gateway:
             self._refuse(host, message)
         elif isinstance(message, Tokens):
             self.answers.tokens(now, message)
-            has_verdict = view.on_trial and self.trials.tokens(now, message)
-            if self.warming.tokens(now, view, message) or has_verdict:
+            if view.on_trial and self.trials.tokens(now, message):
                 self._send_status(now, only_news=True)
         elif isinstance(message, RingReport):
             self._hear_report(now, view, message)
@@ -209,7 +199,6 @@ class Gateway:
         elif isinstance(message, Ended):
             self.answers.ended(now, message)
             self.trials.ended(message)
-            self.warming.ended(message)
         elif isinstance(message, Progress):
             self.answers.progress(now, message)
         elif isinstance(message, Wrote):
@@ -415,7 +404,6 @@ class Gateway:
         self.router.reset()
         self.placer.place_waiting(now)
         self.trials.review(now)
-        self.warming.review(now)
         self.roster.emptied = True
         self._note_drains(now)
 
@@ -436,7 +424,7 @@ class Gateway:
             needed,
             self._unready(),
             len(self.roster.requests),
-            self._verdicts(),
+            tuple(self.trials.verdicts.values()),
             tuple(self._unreachable.values()),
             healthy=tuple(view.id for view in self.rings.views.values() if view.healthy),
             held=sum(not (each.ring or each.is_flex) for each in self.roster.waiting.values()),
@@ -455,14 +443,6 @@ class Gateway:
             self._traffic = self.tally.recent.report(now)
             self._traffic_at = now
         return self._traffic
-
-    def _verdicts(self) -> tuple[Trial, ...]:
-        return tuple(
-            Trial(ring, problem="its cache is being warmed")
-            if trial.answer and self.warming.holds(ring)
-            else trial
-            for ring, trial in self.trials.verdicts.items()
-        )
 
     def _unready(self) -> dict[int, str]:
         """Includes a trial that would fail, so that `swap` hears of it before it drains a ring."""
@@ -492,7 +472,6 @@ class Gateway:
         self.answers.expire(now)
         self.roster.questions.ask_again(now)
         self.trials.review(now)
-        self.warming.review(now)
         if self.stopping:
             self._end_ringless(now)
         for number, due_at in list(self._tokenizer_due.items()):

@@ -138,7 +138,6 @@ class _Page:
             ("replays", "Answers continued in a new session.", tally.replays),
             ("rings_left_early", "Silent rings left within their lease.", tally.rings_left_early),
             ("restarts", "Unsent answers begun again on another generation.", tally.restarts),
-            ("warmed_rows", "Rows computed to warm a new generation's cache.", core.warming.rows),
             ("stale_messages", "Tokens refused by the fence.", tally.stale_messages),
         ):
             counter = CounterMetricFamily(f"{own}_{name}", text, labels=[MODEL])

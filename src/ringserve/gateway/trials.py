@@ -124,7 +124,7 @@ class Trials:
     def _begin(self, view: RingView) -> None:
         prompt = self.prompt(view.generation)
         if isinstance(prompt, str):
-            self.verdicts[view.id] = Trial(view.id, problem=prompt, final=True)
+            self.verdicts[view.id] = Trial(view.id, problem=prompt)
         elif view.healthy:
             session = self._random.randrange(1, 1 << 63)
             self._attempts[view.id] = _Attempt(prompt, session)
@@ -146,7 +146,7 @@ class Trials:
             attempt.tokens.append(token)
             if finish >= Finish.FAILED:
                 problem = f"a trial request fails: {text.decode(errors='replace')}"
-                self.verdicts[message.ring] = Trial(message.ring, problem=problem, final=True)
+                self.verdicts[message.ring] = Trial(message.ring, problem=problem)
                 attempt.retry_at = now + RETRY_S
             elif finish:
                 answer = digest(attempt.prompt.tokens.tobytes() + attempt.tokens.tobytes())
@@ -163,7 +163,7 @@ class Trials:
         del self._attempts[message.ring]
         if message.reason == "too_large":
             problem = "a trial request does not fit in the ring's cache"
-            self.verdicts[message.ring] = Trial(message.ring, problem=problem, final=True)
+            self.verdicts[message.ring] = Trial(message.ring, problem=problem)
 
     def ring_lost(self, view: RingView) -> None:
         attempt = self._attempts.get(view.id)

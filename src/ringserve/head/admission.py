@@ -37,8 +37,6 @@ JUDGED_UNTIL_S = 40.0
 After that its gateway has sent a stream's status line and can give no 429, so no guess ends it."""
 LONG_SILENCE = 0.5
 """A tenant gets no new prompt in while a replay has been silent for this share of `stall_s`."""
-MOST_WARMING = 256
-"""The most sessions that only fill the prefix cache."""
 
 
 class Admission:
@@ -59,9 +57,6 @@ class Admission:
             session.deadline = now - request.age_s  # So one that was moved keeps its place.
             most = min(limits.sessions, MAX_SESSIONS // 2)
             return None if work.flex.sessions < most else 1
-        if session.priority is Priority.WARM:
-            fits = len(session.tokens) - session.borrowed_rows < work.quota.free_rows
-            return None if fits and work.tenants.warming.sessions < MOST_WARMING else 1
         if request.generated or request.purpose == "trial":
             return None
         if not self._has_seat(session, limits):
@@ -167,7 +162,7 @@ class Admission:
         tokens, choices = sum(each.tokens for each in held), session.request.choices
         if 0 < tenant.share.cache_rows <= tokens + (choices.extra_rows if choices else 0):
             return False
-        free = limits.sessions - tenants.sessions + tenants.warming.sessions - (session.seats - 1)
+        free = limits.sessions - tenants.sessions - (session.seats - 1)
         if free > 0:
             return True
         if tenant.sessions + session.seats > tenants.share_of(tenant) * limits.sessions:

@@ -40,7 +40,6 @@ class Right(IntEnum):
     """How strong a session's claim on the cache is."""
 
     FLEX = auto()
-    WARM = auto()
     USUAL = auto()
     TURN = auto()
     """The session has stood still for long without blocks."""
@@ -99,7 +98,7 @@ class Allocator:
         if session.sent > session.reached:  # It has got further than before, so it needs no turn.
             session.reached = session.sent
             session.silent_since = max(session.silent_since, session.read_at)
-        self.preemptions += session.priority < Priority.WARM
+        self.preemptions += not session.is_flex
         self.stop(session, State.PREEMPTED)
 
     def rest(self, session: Session) -> None:
@@ -145,7 +144,7 @@ class Allocator:
         if self._cache.held > self.most_held:
             self._free(lambda: self._cache.held - self.most_held, Right.FIRST_TURN)
         if self._room.holds_flex:
-            self._free(self._room.flex_excess, Right.WARM)
+            self._free(self._room.flex_excess, Right.USUAL)
         effort = Effort()
         for session in [each for each in self.turns if each.state is State.WAITING]:
             if effort.is_spent or not self.start(session):
@@ -219,7 +218,7 @@ class Allocator:
         """The sessions that hold blocks by a weaker right than this."""
         rights = (
             (self._right(session, within_share=is_within), session)
-            for tenant in (*self._flex, self._tenants.warming, *self._tenants)
+            for tenant in (*self._flex, *self._tenants)
             for is_within in [self._is_within_share(tenant)]
             for session in tenant.started
         )
@@ -229,8 +228,8 @@ class Allocator:
         return tenant in self._tenants and self._room.holds_its_share_at_most(tenant)
 
     def _right(self, session: Session, *, within_share: bool) -> Right:
-        if session.priority >= Priority.WARM:
-            return Right.FLEX if session.is_flex else Right.WARM
+        if session.is_flex:
+            return Right.FLEX
         if session is next(iter(self.turns), None):
             return Right.FIRST_TURN
         if within_share:
@@ -251,7 +250,7 @@ class Allocator:
 
         while True:
             weakest: list[tuple[Right, Session]] = []
-            for tenant in (*self._flex, self._tenants.warming, *self._tenants):
+            for tenant in (*self._flex, *self._tenants):
                 holders = line(tenant, self._is_within_share(tenant))
                 while holders and holders[-1][1] not in tenant.started:
                     holders.pop()
@@ -321,8 +320,7 @@ class Allocator:
         kv, room = self._cache, self._room
         if session.is_flex:
             return room.has_spare(session)
-        is_client = session.priority < Priority.WARM
-        right = self._right(session, within_share=is_client and room.is_within_share(session))
+        right = self._right(session, within_share=room.is_within_share(session))
 
         def lacking() -> int:
             """Preempting frees blocks, and evicts none, so the prefix stays."""
@@ -330,16 +328,13 @@ class Allocator:
 
         if right <= Right.USUAL:
             if room.holds_flex:
-                self._free(lacking, Right.WARM)
+                self._free(lacking, Right.USUAL)
             # What a preempted session frees is meant for another.
             is_spoken_for = (
                 any(each.state is State.PREEMPTED for each in self._leaving) and self.turns
             )
-            if kv.has_room(session, prefix) and not (is_spoken_for or room.would_overflow(session)):
-                return True
-            for warming in list(self._tenants.warming.started) if is_client else ():
-                self.preempt(warming)
-            return False
+            has_room = kv.has_room(session, prefix)
+            return has_room and not (is_spoken_for or room.would_overflow(session))
         if lacking() > 0:
             givers = [*self._leaving, *(each for _, each in self._holders(right))]
             # Otherwise, whoever it preempted would wait with it, and gain it nothing.

@@ -23,9 +23,8 @@ class Devices:
     def __init__(self) -> None:
         self.waiting = Waiting()
         """The replay and chat classes."""
-        self.warming = Waiting()
         self.flex = Waiting()
-        """Each of these classes gets only the time and the room that those before it leave."""
+        """Flex work gets only the time and the room that `waiting` leaves."""
         self.doors: dict[str, Door] = {}
         self.heads: dict[Tenants, Pace] = {}
         self.tokens = Rate()

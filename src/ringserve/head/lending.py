@@ -11,7 +11,7 @@ from collections.abc import Iterator
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from ringserve.head.session import Priority, Session
+from ringserve.head.session import Session
 from ringserve.rows import BLOCK_ROWS
 
 MARK_ROWS = 512
@@ -42,7 +42,7 @@ class Readers:
         return session.runs_first is not session
 
     def add(self, session: Session) -> None:
-        if not session.group and session.priority < Priority.WARM:
+        if not (session.group or session.is_flex):
             marks = _marks(session, max(session.sent, session.lent_rows))
             own = (each for each in marks if self._by_mark.setdefault(each, session) is session)
             self._marks[session] = [*{*self._marks.get(session, ()), *own}]

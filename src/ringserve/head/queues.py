@@ -40,16 +40,14 @@ class Queues:
 
     @property
     def waiting(self) -> list[Session]:
-        """The same, without warming and flex work."""
-        return [each for each in self.queued if each.priority < Priority.WARM]
+        """The same, without flex work."""
+        return [each for each in self.queued if not each.is_flex]
 
     def has_queued(self, session: Session) -> bool:
         return session.state in AWAITS_PREFILL and session in self._in_state[session.state]
 
     def waiting_for(self, session: Session) -> Waiting:
-        if session.priority < Priority.WARM:
-            return self.devices.waiting
-        return self.devices.flex if session.is_flex else self.devices.warming
+        return self.devices.flex if session.is_flex else self.devices.waiting
 
     def join(self, devices: Devices) -> None:
         for session in self.queued:
@@ -99,5 +97,5 @@ class Queues:
             assert session.started == (state not in (State.WAITING, State.RESTING))
             assert state is State.PREEMPTED or (state in sent_all) == (not session.unsent_rows)
         assert self.streams == sum(session.state in STREAMING for session in sessions)
-        for waiting in (self.devices.waiting, self.devices.warming, self.devices.flex):
+        for waiting in (self.devices.waiting, self.devices.flex):
             waiting.check_invariants()

@@ -64,7 +64,7 @@ class Regulator:
     def size_microbatches(self, *, is_reading: bool) -> None:
         devices, pace, streams = self._queues.devices, self._pace, self._queues.streams
         is_short = self._short_s > 0
-        has_prefill = is_reading or len(devices.waiting) + len(devices.warming) > self._blocked
+        has_prefill = is_reading or len(devices.waiting) > self._blocked
         is_pressed = self.wait_s > PRESSED * pace.budget.limits.first_token_s and not is_short
         aim = CONTESTED_AIM if self._is_contested else PRESSED_AIM if is_pressed else USUAL_AIM
         if self._sized_for != (facts := (streams, has_prefill, aim)):

@@ -111,7 +111,7 @@ class Scheduler:
 
     def _prefill(self, epochs: list[Epoch], flying_rows: float, now: float) -> list[NewBatch]:
         devices = self._devices
-        waiting = devices.waiting or devices.warming
+        waiting = devices.waiting
         if not waiting:
             return flex.next_step(epochs, flying_rows, now)
         for epoch, last in self._in_turn(epochs):

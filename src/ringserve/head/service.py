@@ -106,8 +106,7 @@ class Service:
         elif self._admits(session := work.prepare(gateway, request, self.served_s), now):
             work.add(session)
             self.holding.follow(session)
-            if request.purpose != "warm":
-                self._note_conversation(session)
+            self._note_conversation(session)
 
     def _open_group(self, gateway: int, request: Open, choices: Choices, now: float) -> None:
         group = Group(gateway, request, choices, self.work)
@@ -195,11 +194,6 @@ class Service:
         """Find blocks for the streams. A head that has handed over keeps no session without any."""
         work = self.work
         work.allocator.make_room()
-        for session in [each for each in work.devices.warming if each.attempt and not each.started]:
-            if not work.queues.has_queued(session):
-                continue
-            work.close(session)  # A client has taken its blocks.
-            self._refuse(session, 1)
         if work.tenants.is_draining:
             flex = (each for each in work.sessions.values() if each.is_flex)
             for whole in _wholes([*flex, *(s for s in work.queues.waiting if not s.started)]):

@@ -20,7 +20,6 @@ from ringserve.backends.answer import Ending
 from ringserve.backends.attachments import attachment
 from ringserve.head import digests
 from ringserve.head.states import AWAITS_PREFILL, State
-from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open, Share
@@ -50,9 +49,7 @@ class Priority(IntEnum):
     """It can have its first token in time."""
     LATE = 3
     """It cannot, so it lets others pass."""
-    WARM = 4
-    """It gets only the time and the room that those leave, to fill the prefix cache."""
-    FLEX = 5
+    FLEX = 4
     """Its client has asked for what all others leave. No loss or preemption changes that."""
 
 
@@ -200,8 +197,8 @@ class Session(Whole):
 
         # Its place among the sessions that wait for prefill.
         self.priority = Priority.REPLAY if request.generated else Priority.PROMPT
-        if request.purpose == "warm" or request.flex:
-            self.priority = Priority.FLEX if request.flex else Priority.WARM
+        if request.flex:
+            self.priority = Priority.FLEX
         self.silent_since = served_s - request.waited_s
         """When it last had a token, or else reached its gateway, by the clock of `opened_at`."""
         self.read_at = -math.inf
@@ -327,7 +324,7 @@ class Session(Whole):
         self.entry_prefix = _CONSTANT.pack(
             request.request,
             self.attempt,
-            tenant_id(OWN_TENANT if request.purpose == "warm" else request.tenant),
+            tenant_id(request.tenant),
             self.began,
             request.ring.placement,
             options.seed,

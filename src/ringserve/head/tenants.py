@@ -37,10 +37,8 @@ class Tenants:
         """A newer placement's head takes the new requests."""
         self.beside: list[Tenants] = []
         """Those of this ring's other generations, while a new session is being judged."""
-        self.warming = Tenant("", Share())
-        """Owns the sessions that only fill the prefix cache. It has no share, and is not listed."""
         self.sessions = 0
-        """Of them all, `warming` too. A session counts as its `seats`."""
+        """Of all tenants. A session counts as its `seats`."""
         self.awaited = 0
         """Those of them that are choices which their groups have yet to open."""
         self._by_name: dict[str, Tenant] = {}
@@ -92,14 +90,14 @@ class Tenants:
         session.seats = 1
 
     def _count(self, tenant: Tenant, seats: int) -> None:
-        if not tenant.sessions and tenant is not self.warming:
+        if not tenant.sessions:
             self._by_name[tenant.name] = tenant
             self._weights += tenant.share.weight
             for others in (self.on_devices, self.in_cache):
                 others.absent_weight -= others.weights.get(tenant.name, 0)
         tenant.sessions += seats
         self.sessions += seats
-        if not tenant.sessions and tenant is not self.warming:
+        if not tenant.sessions:
             del self._by_name[tenant.name]
             self._weights = self._weights - tenant.share.weight if self._by_name else 0
             for others in (self.on_devices, self.in_cache):

@@ -1,6 +1,6 @@
 """The queue for prefill, which all generations on a ring's devices share.
 
-1. By class. Replays lead while they are few, then come chat, warming and flex work.
+1. By class. Replays lead while they are few, then come chat and flex work.
 2. By tenant: the one that has had the fewest plain rows for its weight goes first. So a flood, and
    the replay of a flood, delay only their sender.
 3. Within a tenant, by `Priority`, and then by deadline.
@@ -190,7 +190,7 @@ class Waiting:
         assert set(self._turns) == set(self.queues.values())
         for queue in self._turns:
             assert queue.sessions == sorted(queue.sessions, key=ORDER)
-            late = queue.sessions[queue.index(Priority.LATE) : queue.index(Priority.WARM)]
+            late = queue.sessions[queue.index(Priority.LATE) : queue.index(Priority.FLEX)]
             for rows, sessions in (queue.rows, queue.sessions), (queue.late_rows, late):
                 assert math.isclose(rows, sum(map(self.rows_for, sessions)), abs_tol=0.1)
         assert len(self) == sum(len(queue.sessions) for queue in self._turns)

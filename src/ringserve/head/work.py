@@ -87,8 +87,7 @@ class Work:
 
     def prepare(self, gateway: int, request: Open, served_s: float) -> Session:
         """Make a session for admission to judge. It holds nothing until `add`."""
-        tenant = self.tenants.warming if request.purpose == "warm" else self.tenant_of(request)
-        session = Session(gateway, request, tenant, served_s)
+        session = Session(gateway, request, self.tenant_of(request), served_s)
         self.allocator.estimate(session)
         self.allocator.readers.find_lender(session)
         return session
@@ -219,7 +218,7 @@ class Work:
         for tenants in (self.tenants, self.flex):
             own = (s for s in self.sessions.values() if s.is_flex == (tenants is self.flex))
             seats = tenants.awaited + sum(session.seats for session in own)
-            assert seats == tenants.sessions == sum(t.sessions for t in (tenants.warming, *tenants))
+            assert seats == tenants.sessions == sum(t.sessions for t in tenants)
         self.queues.check_invariants()
         self.allocator.check_invariants(holders)
         self.room.check_invariants()

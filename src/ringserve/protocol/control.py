@@ -233,9 +233,7 @@ class Trial(Struct, frozen=True):
     answer: bytes = b""
     """Once it has passed: a digest of the prompt's and the answer's tokens. All must agree."""
     problem: str = ""
-    """Why it has not passed."""
-    final: bool = False
-    """Waiting cannot help, so the load fails at once."""
+    """Why it has failed. The load then fails at once."""
 
 
 class AgentStatus(Struct, frozen=True, tag=True):

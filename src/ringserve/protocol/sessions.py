@@ -78,9 +78,8 @@ class Open(Struct, frozen=True, tag=True):
     share: Share = Share()
     conversation: Annotated[int, Meta(ge=0)] = 0
     """The conversation's key, below 2**64, for `RingReport.conversations`. 0 is none."""
-    purpose: Literal["client", "trial", "warm"] = "client"
-    """A `trial` proves a load. `warm` fills the prefix cache in time that nobody else wants. The
-    rows of both count in no tenant's usage."""
+    purpose: Literal["client", "trial"] = "client"
+    """A `trial` proves a load. Its rows count in no tenant's usage."""
     resumed: bool = False
     """The request was accepted before, and lost its session. It is not refused for load."""
     waited_s: Annotated[float, Meta(ge=0)] = 0

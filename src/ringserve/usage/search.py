@@ -4,7 +4,7 @@ A period that has no gap is closed before it is read, so nothing is booked into 
 later. Whole hours come from the totals. The ragged ends of a time range, and anything about
 single requests, come from the details.
 
-Rows that warm a cache are booked like any others, under `OWN_TENANT`. Only stages show them.
+Releases before 0.13.0 booked rows that warmed a cache under `OWN_TENANT`. Only stages show them.
 """
 
 import math

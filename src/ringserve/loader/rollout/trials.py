@@ -32,12 +32,10 @@ def judge(fleet: Fleet, ring: LiveRing) -> Verdict:
     for name, gateway in fleet.gateways.items():
         trial = gateway.trials.get(ring.id)
         failed_dial = gateway.failed_dial(ring.ring.head)
-        if trial and trial.final:
+        if trial and trial.problem:
             return Verdict(0, f"a chat through gateway {name} failed: {trial.problem}", final=True)
         if failed_dial:
             problems.append(cannot_reach(gateway, failed_dial))
-        elif trial and trial.problem:
-            problems.append(f"no chat has passed through gateway {name}: {trial.problem}")
         elif not trial or not trial.answer:
             running.append(name)
     passed = len(fleet.gateways) - len(problems) - len(running)

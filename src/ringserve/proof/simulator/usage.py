@@ -8,12 +8,11 @@ import numpy as np
 from ringserve.gateway.instructions import Passed, Text
 from ringserve.proof.history import StageUsage, UsageReport
 from ringserve.proof.simulator.world import Process, World
-from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.usage import Delivery
-from ringserve.rows import CHOICE_SHIFT, ENTRY, PROBE, Table, tenant_id
+from ringserve.rows import CHOICE_SHIFT, ENTRY, PROBE, Table
 from ringserve.usage.accounting import REPEATED, ROWS, Request, by_stage
 from ringserve.usage.record import Label
 
@@ -57,7 +56,7 @@ class Usage:
             self._recorders[_without_sums(table.tobytes())] = {stage.host}
         self.on_rows(machine, Label(ring_id.unplaced, stage.last_layer), table)
         self.hosts.add((generation, stage.host))
-        table = table[(table["flags"] & PROBE == 0) & (table["tenant"] != tenant_id(OWN_TENANT))]
+        table = table[table["flags"] & PROBE == 0]
         requests = np.ascontiguousarray(table["request"]).view("V16").ravel().tolist()
         choices = table["flags"] >> CHOICE_SHIFT << CHOICE_SHIFT
         positions = (choices | table["position"]).tolist()
