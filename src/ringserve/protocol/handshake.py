@@ -17,7 +17,7 @@ from ringserve import __version__
 from ringserve.protocol.cluster import Cluster, Role
 from ringserve.system.errors import RingserveError
 
-WIRE_VERSION = 8
+WIRE_VERSION = 9
 """Nodes refuse any other. It stays while messages only grow, which `tests/upgrade` checks."""
 MESSAGES, ROWS, WEIGHTS, USAGE = b"M", b"R", b"W", b"U"
 TOO_NEW = f"the loader runs ringserve {__version__}, so use that release's command, or upgrade it"
