@@ -1,8 +1,8 @@
 """Moves a cluster that serves to this command's release, which may be an earlier one.
 
 - The order is loaders, gateways, and then hosts. Rings that share a host restart together.
-- No healthy node restarts while another of its role is unhealthy. Unhealthy ones go first, so a
-  second run finishes the first, and a release that does not work can be taken back.
+- Unhealthy nodes go first, and each step must end healthy before the next begins. So a second run
+  finishes the first, and a release that does not work can be taken back.
 - A ring is drained first if another can answer. Otherwise its streams wait for it.
 - If this release has other rules for prompts, its loader retires every generation as it starts.
   So all rings are drained, and the loaders go last.
@@ -32,10 +32,7 @@ DRAINED = "upgrade-drained.txt"
 AT_ONCE = 64
 POLL_S = 0.25
 REASON = f"upgrade to {__version__}"
-OF_LOADERS = (
-    *("halted", "awaiting_copies", "copies_away", "ledger_down", "keys_down"),
-    *("store_degraded", "store_down", "store_lost"),
-)
+OF_LOADERS = "halted", "awaiting_copies", "copies_away", "ledger_down", "keys_down", "store_down"
 
 
 class Upgrade:
@@ -67,15 +64,11 @@ class Upgrade:
             self._drain(self._machines["agent"], force=True)
             for role in ("agent", "gateway"):
                 self._install(role, self._machines[role])
-        for role in ("store", "loader", "gateway"):
-            ill = self._ills(role)
-            for name in sorted(self._machines[role], key=lambda name: name not in ill):
-                self._step(role, [name])
-        left = set(self._machines["agent"])
-        while left:
-            hosts = next_hosts(self._control.status(), left, {*self._ills("agent"), *self._drained})
-            self._step("agent", hosts)
-            left.difference_update(hosts)
+        else:  # The loader's log may be waiting for their copies of it.
+            for role in ("agent", "gateway"):
+                self._roll(role, only_ill=True)
+        for role in ("store", "loader", "gateway", "agent"):
+            self._roll(role, only_ill=False)
         self._install("balancer", self._machines["balancer"])
         self._await("a load under way", lambda: self._control.status().progress)
 
@@ -84,12 +77,21 @@ class Upgrade:
         loads = (self._control.link.call(GetLoad(number), Fetched).load for number in numbers)
         return any(load and load.pin.rules and load.pin.rules != RULES for load in loads)
 
-    def _step(self, role: str, names: Sequence[str]) -> None:
-        if due := self._outdated(role, names):
-            if self._ills(role).keys().isdisjoint(names):
-                self._await("the others", lambda: "; ".join({*self._ills(role).values()}))
+    def _roll(self, role: str, *, only_ill: bool) -> None:
+        left = set(self._machines[role])
+        while (ill := left.intersection(self._ills(role))) or (left and not only_ill):
+            names = [min(ill or left)]
             if role == "agent":
-                self._drain(names, force=False)
+                names = next_hosts(self._control.status(), left, ill or self._drained)
+            self._step(role, names, is_ill=bool(ill))
+            left.difference_update(names)
+
+    def _step(self, role: str, names: Sequence[str], *, is_ill: bool) -> None:
+        if due := self._outdated(role, names):
+            if not is_ill:
+                self._await("the others", lambda: "; ".join({*self._ills(role).values()}))
+                if role == "agent":
+                    self._drain(names, force=False)
             self._install(role, due)
         self._await(listed(role, names), partial(self._trouble, role, names))
         if drained := self._drained.intersection(names) if role == "agent" else None:
@@ -98,7 +100,7 @@ class Upgrade:
         self._say(f"healthy on {__version__}: {listed(role, names)}")
 
     def _ills(self, role: str) -> dict[str, str]:
-        return ills(self._control.status(), role, self._machines[role])
+        return ills(self._control.status(), role, self._inventory)
 
     def _outdated(self, role: str, names: Sequence[str]) -> list[str]:
         """`status` lists no loaders, but an installer that has nothing to do does nothing."""
@@ -110,7 +112,7 @@ class Upgrade:
         if role in ("agent", "gateway") and (late := self._outdated(role, names)):
             return f"no contact on {__version__} with {listed(role, late)}"
         found = self._ills(role)
-        return next((found[name] for name in (*names, "") if name in found), "")
+        return next((found[name] for name in names if name in found), "")
 
     def _await(self, what: str, trouble: Callable[[], str]) -> None:
         give_up_at = time.monotonic() + self._patience_s
@@ -157,11 +159,15 @@ class Upgrade:
             list(threads.map(run, names))
 
 
-def ills(status: Status, role: str, names: Collection[str]) -> dict[str, str]:
-    """Why each of these nodes is not healthy. What all loaders share is under no name."""
-    if role in ("store", "loader"):
+def ills(status: Status, role: str, inventory: Inventory) -> dict[str, str]:
+    """Why each of a role's machines is not healthy."""
+    names = inventory.roles[role].machines
+    if role == "loader":
         why = "; ".join(each.text for each in status.problems if each.kind in OF_LOADERS)
-        return {"": why} if why else {}
+        return {status.loader: why} if why else {}
+    if role == "store":
+        texts = {it.subject: it.text for it in status.problems if it.kind == "store_degraded"}
+        return {name: text for name in names if (text := texts.get(inventory.hosts[name]))}
     rows = {row.name: row for row in status.nodes if row.role == role and row.connected}
     found = {name: f"no contact with {role} {name}" for name in names if name not in rows}
     if role == "gateway":

@@ -126,7 +126,7 @@ class EtcdStore(Store):
         found += [Problem("disk_full", self._shortage)] if self._shortage else []
         for host in self._silent_members:
             text = f"the store's member on {host} is not serving, so no other may fail or restart"
-            found.append(Problem("store_degraded", text))
+            found.append(Problem("store_degraded", text, host))
         if (head := self._etcd.head) and head.tail_bytes > tail.MAX_TAIL_BYTES // 2:
             text = f"no second loader has synced the log's last {head.tail_bytes >> 20} MiB"
             limit = f"keys and usage are refused at {tail.MAX_TAIL_BYTES >> 20} MiB"
