@@ -5,14 +5,15 @@
 - Long calls into C hold the interpreter's lock, and the longest come from requests that are then
   refused. So a tenant rests after a refusal that took long, or it could stall every stream.
 - A tenant whose queue has stood for `MAX_WAIT_S` is refused at once, and not after a long wait.
-- A job that needs a new schema compiled goes on in other lanes, where it waits for that process.
+- A job that must wait for a new schema to compile moves to one of `SCHEMA_LANES` other threads.
   No tenant can take all of those.
 """
 
 import asyncio
 import logging
 import time
-from collections import Counter
+from asyncio import Semaphore
+from collections import defaultdict
 from collections.abc import Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, NoReturn, TypeVar
@@ -53,7 +54,11 @@ class ParsePool:
         self._queues: dict[str, dict[Hashable, _Job]] = {}
         self._resting: set[str] = set()
         self._changed = asyncio.Event()
-        self._schemas = _SchemaLanes()
+        self._tasks = asyncio.TaskGroup()
+        self._lanes = ThreadPoolExecutor(SCHEMA_LANES, "schema")
+        self._lanes_of = defaultdict[str, Semaphore](lambda: Semaphore(SCHEMA_LANES_A_TENANT))
+        self._postponed: dict[Hashable, asyncio.Task[None]] = {}
+        """By owner, the jobs that wait for one of their tenant's lanes."""
         self._begun: Hashable = None
         """The owner of the running job, until it leaves."""
 
@@ -77,14 +82,13 @@ class ParsePool:
         """Forget the owner's job, unless it has begun."""
         if queue := self._queues.get(tenant):
             queue.pop(owner, None)
-        self._schemas.drop(tenant, owner)
+        if task := self._postponed.pop(owner, None):
+            task.cancel()
         if owner == self._begun:
             self._begun = None
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            for _ in range(SCHEMA_LANES):
-                tasks.create_task(self._schemas.run_lane())
+        async with self._tasks:
             await self._run_queues()
 
     async def _run_queues(self) -> NoReturn:
@@ -113,50 +117,23 @@ class ParsePool:
         wanted, self._begun = self._begun is not None, None
         if isinstance(result, Postponed):
             if wanted:
-                self._schemas.add(tenant, owner, job._replace(work=result.rest))
+                rest = self._run_in_lane(tenant, owner, job._replace(work=result.rest))
+                self._postponed[owner] = self._tasks.create_task(rest)
             return
         if isinstance(result, ApiError) and took_s > ORDINARY_S:
             self._resting.add(tenant)
             loop.call_later(REST_FACTOR * (took_s - ORDINARY_S), self._wake, tenant)
         job.done(result)
 
+    async def _run_in_lane(self, tenant: str, owner: Hashable, job: _Job) -> None:
+        async with self._lanes_of[tenant]:
+            del self._postponed[owner]
+            result, _ = await asyncio.wrap_future(self._lanes.submit(timed, job.work))
+        job.done(result)
+
     def _wake(self, tenant: str) -> None:
         self._resting.remove(tenant)
         self._changed.set()
-
-
-class _SchemaLanes:
-    """Jobs that wait for a process. The tenant with the fewest running goes first."""
-
-    def __init__(self) -> None:
-        self._queues: dict[str, dict[Hashable, _Job]] = {}
-        self._running: Counter[str] = Counter()
-        self._changed = asyncio.Event()
-        self._threads = ThreadPoolExecutor(SCHEMA_LANES, "schema")
-
-    def add(self, tenant: str, owner: Hashable, job: _Job) -> None:
-        self._queues.setdefault(tenant, {})[owner] = job
-        self._changed.set()
-
-    def drop(self, tenant: str, owner: Hashable) -> None:
-        self._queues.get(tenant, {}).pop(owner, None)
-
-    async def run_lane(self) -> NoReturn:
-        loop = asyncio.get_running_loop()
-        while True:
-            asking = (tenant for tenant, queue in self._queues.items() if queue)
-            tenant = min(asking, key=self._running.__getitem__, default=None)
-            if tenant is None or self._running[tenant] >= SCHEMA_LANES_A_TENANT:
-                self._changed.clear()
-                await self._changed.wait()
-                continue
-            queue = self._queues[tenant] = self._queues.pop(tenant)
-            job = queue.pop(next(iter(queue)))
-            self._running[tenant] += 1
-            result, _ = await loop.run_in_executor(self._threads, timed, job.work)
-            self._running[tenant] -= 1
-            self._changed.set()
-            job.done(result)
 
 
 def timed(work: Callable[[], T]) -> tuple[T | ApiError | Postponed, float]:
