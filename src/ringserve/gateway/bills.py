@@ -1,10 +1,9 @@
-"""Bills a request for what has left on its connection, which may be less than the ring made.
+"""Bills a request for the tokens that were sent to its client, which may be fewer than were made.
 
-The core reports an answer as it is made, but a slow client's text waits in the gateway. So counts
-are held to what has been written, and an answer is `completed` only with its last piece. Each word
-is noted just before its bytes are written, so that a kill cannot leave them unbilled.
-But the ledger takes no count back. So it hears of an answer only as far as the kernel has sent it,
-and of its end once that has left. What is unsent when the connection breaks is never billed.
+- The core reports tokens as the ring makes them, but a slow client's text waits in the gateway.
+- The token count is logged just before each write to the socket, so a killed gateway still bills.
+- The ledger never lowers a count. So it is told only of the tokens that the kernel has sent, and an
+  answer is `completed` only once its last byte has left. Tokens that never left are not billed.
 """
 
 from collections.abc import Callable, Mapping
@@ -23,24 +22,24 @@ class Connection(Protocol):
 
 class Bills:
     def __init__(self, book: Callable[[Passed], None], count: Callable[[int, int], None]) -> None:
-        """`count` raises the tokens of a client whose first word has been booked."""
+        """`book` logs a whole bill. `count` raises the token count of one that has been logged."""
         self._book = book
         self._count = count
         self._made: dict[int, Passed] = {}
-        """The core's last word on each answer that has begun, until its end is booked."""
+        """By client, the core's latest bill for each answer whose end has not been logged."""
         self._written: dict[int, int] = {}
         self._over: set[int] = set()
-        """Those of which no more will be written. Their last word has the result."""
+        """The clients to which nothing more will be written. Their bills have the final result."""
         self._connections: dict[int, Connection] = {}
-        """Of each answer from its first piece until its end has left."""
+        """By client, from an answer's first write until its last byte has left."""
         self._clients: dict[Connection, int] = {}
 
-    def made(self, word: Passed) -> None:
-        self._made[word.client] = word
-        if word.is_last and word.delivery.result != "completed":
-            self._end(word, word.delivery.result)
-        elif word.is_early:
-            self._note(word, "unknown")
+    def made(self, bill: Passed) -> None:
+        self._made[bill.client] = bill
+        if bill.is_last and bill.delivery.result != "completed":
+            self._end(bill, bill.delivery.result)
+        elif bill.is_early:
+            self._note(bill, "unknown")
 
     def writing(self, client: int, tokens: int, connection: Connection) -> None:
         if client not in self._written:
@@ -50,30 +49,30 @@ class Bills:
         self._count(client, self._billed(client, tokens))
 
     def finishing(self, client: int, connection: Connection) -> None:
-        word = self._made[client]
-        self._begin(client, word.uncounted + word.delivery.completion_tokens, connection)
-        self._end(word, "completed")
+        bill = self._made[client]
+        self._begin(client, bill.uncounted + bill.delivery.completion_tokens, connection)
+        self._end(bill, "completed")
 
     def cut(self, client: int, result: Result) -> None:
-        """No more will be written. If the ring is still at work, the core's word is to come."""
-        word = self._made.get(client)
-        if word and word.is_last:
-            self._end(word, result)
+        """Stop writing to a client. If its answer still runs, the core sends the last bill."""
+        bill = self._made.get(client)
+        if bill and bill.is_last:
+            self._end(bill, result)
 
     def sent(self, connection: Connection) -> None:
-        """All that is billed has left."""
+        """The kernel has sent all that was written to this connection."""
         if (client := self._clients.pop(connection, None)) is not None:
             del self._connections[client]
             if client in self._over:
-                self._end(word := self._made[client], word.delivery.result)
+                self._end(bill := self._made[client], bill.delivery.result)
 
     def closed(self, connection: Connection) -> None:
         client = self._clients.get(connection)
         if client is not None and (sent := connection.discard_unsent()) is not None:
             self._written[client] = sent
             self._count(client, self._billed(client, sent))
-            if (word := self._made[client]).delivery.result == "completed":
-                self._made[client] = _ending(word, "cancelled")
+            if (bill := self._made[client]).delivery.result == "completed":
+                self._made[client] = _ending(bill, "cancelled")
         self.sent(connection)
 
     def leave(self) -> None:
@@ -83,7 +82,7 @@ class Bills:
 
     def running(self, in_core: Mapping[int, Delivery]) -> list[Delivery]:
         """What has been sent of each request that has not ended."""
-        unfinished = {client: word.delivery for client, word in self._made.items()} | dict(in_core)
+        unfinished = {client: bill.delivery for client, bill in self._made.items()} | dict(in_core)
         sent = {client: each.tokens_sent() for client, each in self._connections.items()}
         return [
             self._so_far(client, each, self._sure_result(client, each), sent.get(client))
@@ -101,19 +100,19 @@ class Bills:
         self._connections[client] = connection
         self._clients[connection] = client
 
-    def _note(self, word: Passed, result: Result) -> None:
-        """Leave what is to be billed after a kill."""
-        delivery = self._so_far(word.client, word.delivery, result)
-        self._book(replace(word, delivery=delivery, is_last=False))
+    def _note(self, bill: Passed, result: Result) -> None:
+        """Log what to bill if the gateway is killed now."""
+        delivery = self._so_far(bill.client, bill.delivery, result)
+        self._book(replace(bill, delivery=delivery, is_last=False))
 
-    def _end(self, word: Passed, result: Result) -> None:
-        client = word.client
+    def _end(self, bill: Passed, result: Result) -> None:
+        client = bill.client
         if client in self._connections:
             self._over.add(client)
-            self._made[client] = _ending(word, result)
-            self._note(word, result)
+            self._made[client] = _ending(bill, result)
+            self._note(bill, result)
             return
-        self._book(replace(word, delivery=self._so_far(client, word.delivery, result)))
+        self._book(replace(bill, delivery=self._so_far(client, bill.delivery, result)))
         del self._made[client]
         self._written.pop(client, None)
         self._over.discard(client)
@@ -128,5 +127,5 @@ class Bills:
         )
 
 
-def _ending(word: Passed, result: Result) -> Passed:
-    return replace(word, delivery=replace(word.delivery, result=result))
+def _ending(bill: Passed, result: Result) -> Passed:
+    return replace(bill, delivery=replace(bill.delivery, result=result))

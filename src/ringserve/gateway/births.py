@@ -1,10 +1,10 @@
-"""Gives each request its birth, and refuses a resend that the ledger could not tell from a new one.
+"""Dates each request, and refuses a resend that is too old for the ledger to recognise.
 
-- A birth is a time on the cluster's clock. It is part of the request id, so a client that edits the
-  birth in a completion id only makes a new request, which is billed as one.
-- The ledger keeps the details of every request that was born since its horizon. So a resend that
-  is let through here is never billed twice.
-- An id or key from before births existed counts as born with its load.
+- A request's *birth* is when it was first sent, on the cluster's clock. The birth is part of the
+  request id, so a client that edits it in a completion id only makes a new request, with a bill.
+- The ledger's *horizon* is a time since which it remembers every request. A resend that was born
+  after the horizon is thus never billed twice, and an older one is refused.
+- An id or key from a release that had no births counts as born when its load was saved.
 """
 
 from ringserve.gateway.api.errors import ApiError
@@ -14,7 +14,7 @@ from ringserve.protocol.control import Load
 from ringserve.protocol.usage import NEVER, Sending
 
 RECENT_S = 300.0
-"""The horizon is always further back than this, so such a birth need not wait to hear it."""
+"""The horizon is always older than this, so a younger resend need not wait for the ledger."""
 AHEAD_S = 60.0
 """How far the birth in a completion id may lie ahead of the clock. The ledger would keep the
 details of a later one for as long as its client liked."""

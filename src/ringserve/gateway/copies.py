@@ -34,7 +34,7 @@ class Copy:
         self._client_bytes = len(self._checked)
 
     def take_if_ahead(self) -> bytes:
-        """Once only: the returned transcript, if it goes on from what the ring has made."""
+        """Return the client's transcript if it extends the ring's, and forget it in any case."""
         checked, self._checked = self._checked, bytearray()
         is_ahead = len(checked) > len(self._transcript) and checked.startswith(self._transcript)
         return bytes(checked) if is_ahead else b""

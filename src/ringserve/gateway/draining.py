@@ -1,19 +1,16 @@
-"""Which new requests a draining ring still takes. Its head decides when the drain is over.
+"""Decides which new requests a draining ring still takes. Its head decides when the drain is over.
 
-A conversation moves when the new ring has room to read it again. The less room there is, the
-shorter a history must be to fit, so the cheapest move first. A draining ring takes the turns for
-which there is no room, and resends of its own answers, as long as they will end by its deadline:
+A conversation moves to the new ring when that ring has spare time to prefill its history, so the
+shortest histories move first. Until then the draining ring takes the conversation's turns, and
+resends of its own answers, if they will end by a deadline:
 
-- Beside a successor, that is `DRAIN_S` after the drain began.
-- While the successor needs the ring's memory, as in a swap or when both caches are nearly full, it
-  is the end of the ring's longest running answer. So no cheap turn prolongs the shortage.
-  A long history still waits for room: it needs the same memory on both rings, and is dear to read.
-- While a further load waits to start, it is that answer's end for every turn.
-- A plan's `drain_s` can only bring it nearer.
+- The deadline is usually `DRAIN_S` after the drain began, or the plan's `drain_s` if that is less.
+- It is the end of the ring's longest running answer while a further load waits to start.
+- It is that too while the new ring needs the old one's memory, as in a swap or with both caches
+  nearly full. A long history is exempt, since it needs as much memory on either ring.
 
-An answer's length is judged by its `max_tokens`, or by the `lengths` of recent ones if that is
-less. Those are trusted further for a longer history, so turns with no limit leave by degrees too.
-
+An answer's length is estimated from its `max_tokens` and the `lengths` of recent answers. A longer
+history may take a greater risk of passing the deadline, so conversations leave by degrees.
 Weights that were rolled back take no new request at all.
 `journal/decisions/moving-conversations.md` has the measurements.
 """
@@ -72,7 +69,7 @@ class Drains:
         return tokens <= ring.report.tokens_left and ends_at <= last_at
 
     def takes_resend(self, now: float, request: Request, ring: RingView) -> bool:
-        """False once the ring has stopped lingering, or if the answer is likely to be cut.
+        """False once the ring has drained for `DRAIN_S`, or if the answer is likely to be cut.
 
         There must be time for the shortest answer after the longest wait, or for the longest
         answer after the present wait. A refusal now is better than an error in mid-answer.
@@ -128,19 +125,19 @@ class Drains:
 
 
 def _room_rows(ring: RingView, within_s: float) -> float:
-    """How many rows the ring could read in that time, at no cost to any client."""
+    """How many rows the ring could prefill in that time, at no cost to any client."""
     report = ring.report
     rows_per_s = max(0, report.spare_rows_per_s - TIME_RESERVE * report.rows_per_s)
     return max(0, rows_per_s * (within_s - ring.wait_s))
 
 
 def _is_cheap(ring: RingView, rows: int) -> bool:
-    """Whether reading so many rows would make no prompt behind them late."""
+    """Whether a prefill of so many rows would make no prompt behind it late."""
     return ring.seconds_for(rows) <= ROOM_SHARE * ring.generation.limits.first_token_s
 
 
 def has_lingered(now: float, generation: Generation) -> bool:
-    """Whether none of its rings would take a resend, even if it were healthy."""
+    """Whether all the generation's rings have drained for too long to take a resend."""
     return generation.ending and not any(_lingers(now, ring) for ring in generation.rings)
 
 
@@ -151,7 +148,7 @@ def _is_serving_out(ring: RingView) -> bool:
 
 
 def _lingers(now: float, ring: RingView, for_s: float = 0) -> bool:
-    """Whether the ring has so long left of `DRAIN_S`."""
+    """Whether the ring is open, and at least `for_s` of its `DRAIN_S` remain."""
     drained_s = max(now - ring.draining_since, ring.report.drained_s)
     return not ring.closed and drained_s + for_s < DRAIN_S
 
@@ -175,7 +172,7 @@ def _lacking_rows(home: Home, new: RingView) -> int:
 
 
 def _has_room(home: Home, old: RingView, new: RingView) -> bool:
-    """Whether `new` can read what it lacks in its spare time, or would be far sooner even so."""
+    """Whether `new` has spare time to prefill the history, or a far shorter queue than `old`."""
     rows = _lacking_rows(home, new)
     target_s = new.generation.first_token_target_s(home.rows)
     within_s = ROOM_SHARE * target_s

@@ -110,15 +110,15 @@ class Passed(Struct, frozen=True):
     delivery: Delivery
     is_last: bool
     head: str
-    """The host that keeps a copy of the last word, and of a resend's first."""
+    """The host that gets a copy of the last bill, and of an early one."""
     uncounted: int = 0
     """So many of a `Text`'s tokens are entries that are no completion tokens: see `Choices`."""
 
     @property
     def is_early(self) -> bool:
-        """It gives the birth of a resend that is not recent, ahead of its first row."""
-        word = self.delivery
-        return word.born < word.began - RECENT_S and not (self.is_last or word.completion_tokens)
+        """Whether this bill tells the ledger of an old resend, before any of its rows has run."""
+        bill = self.delivery
+        return bill.born < bill.began - RECENT_S and not (self.is_last or bill.completion_tokens)
 
 
 Instruction = (

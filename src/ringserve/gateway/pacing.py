@@ -24,7 +24,7 @@ class Pacing:
         self._queues: defaultdict[str, dict[int, None]] = defaultdict(dict)
 
     def must_wait(self, host: str, client: int) -> bool:
-        """If so, the client is in line for the host."""
+        """Return whether the host's link is full, and if so queue the client for it."""
         if is_full := self._sent[host] >= WINDOW_BYTES:
             self._queues[host][client] = None
         return is_full

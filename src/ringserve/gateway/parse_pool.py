@@ -48,9 +48,9 @@ class ParsePool:
     def __init__(self, weight_of: Callable[[str], float] = lambda _: 1) -> None:
         self._weight_of = weight_of
         self._due_at: dict[str, float] = {}
-        """By tenant, its weighted processor time. The one with the least goes next."""
+        """Each tenant's virtual time: its CPU time over its weight. The least goes next."""
         self._served_to = 0.0
-        """That of the latest job. Nobody has less, so that idleness saves nothing up."""
+        """The latest job's virtual time. No tenant has less, so an idle one earns no credit."""
         self._queues: dict[str, dict[Hashable, _Job]] = {}
         self._resting: set[str] = set()
         self._changed = asyncio.Event()

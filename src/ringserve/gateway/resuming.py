@@ -16,7 +16,7 @@ from ringserve.protocol.sessions import HOLD_S
 
 
 def mark_of(rings: Rings, ring: RingId, request: Request) -> int:
-    """Says in an event's id that this placement had this request. No client can work it out."""
+    """Return the tag by which an event id names the ring of a request. No client can forge it."""
     fact = msgpack.encode((rings.cluster_id, ring, request.arrival.tenant, request.id))
     return int.from_bytes(blake2b(fact, digest_size=4).digest())
 
@@ -46,7 +46,7 @@ def follows_loss(now: float, rings: Rings, request: Request) -> bool:
 
 
 def catches_up(request: Request, draft: Draft) -> bool:
-    """Set the newest token aside if the client has it. Return whether the rest may now follow."""
+    """Skip the newest token, which the client has. Return whether sending may now begin."""
     position = request.arrival.position
     assert position
     if request.made <= position.start:

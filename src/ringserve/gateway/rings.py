@@ -93,7 +93,7 @@ class Generation:
 
     @property
     def begun(self) -> bool:
-        """Some ring of it has been put in service."""
+        """Whether any of its rings has been put in service."""
         return any(ring.state >= RingState.SERVING for ring in self.rings)
 
     @property
@@ -107,7 +107,7 @@ class Generation:
         return not self.begun or now - self.recovering_at <= RECOVERY_GAP_S
 
     def extends(self, now: float, limit_s: float) -> bool:
-        """Whether a request may wait past this limit. The hope for a lost agent is no reason."""
+        """Whether a recovery lets a request wait past this limit. A lost agent is no recovery."""
         is_awaited = self.recovering_at > self.mending_at
         gap_s = min(limit_s, RECOVERY_GAP_S) if is_awaited else RECOVERY_GAP_S
         return not self.begun or now - self.mending_at <= gap_s
@@ -148,7 +148,7 @@ class RingView:
     """A later placement of this ring is in force."""
     on_trial: bool = False
     unused: bool = False
-    """It is leaving, and no request here needs it. So its recovery is no reason to wait."""
+    """The ring drains or rests, and no request here needs it, so none waits for its recovery."""
     draining_since: float = 0
     ends_by: float = math.inf
     """The earliest time by which, at any report in its drain, all its answers were due to end."""
@@ -167,7 +167,7 @@ class RingView:
     unreported_flex: int = 0
     """What this gateway has sent since the report, so that a burst does not all go one way."""
     shut_at: int | None = None
-    """The assignment that was in force here when its head said that it had closed to that."""
+    """This gateway's assignment sequence when the head refused a request as `draining`."""
     rejected: bool = False
     """Its head has said that its generation was rolled back. A later term may have lost that."""
 
@@ -294,7 +294,7 @@ class Rings:
 
     @property
     def in_force(self) -> Assignment | None:
-        """What is `known`, unless that is only the disk's word."""
+        """`known`, or None if that was only read from disk and no loader has confirmed it."""
         return self.known if self.assignment else None
 
     @property

@@ -29,11 +29,11 @@ from ringserve.protocol.sessions import (
 MAX_BYTES = 64 << 20
 """For all of a ring's transcripts. Those of finished answers make room, oldest first."""
 STREAM_BYTES = 512
-"""About what a stream takes here besides its transcript."""
+"""The approximate memory of a held stream, without its transcript."""
 SENT_BYTES_PER_S = 16 << 20
-"""No more is handed out, or resends of one long answer could overfill a gateway's link."""
+"""Limits the transcripts that are sent, so that resumes cannot overfill a gateway's link."""
 MAX_RESUMES = 8
-"""Of one stream. A gateway reads all of it each time, so a client's loop could fill its core."""
+"""For one stream. Each resume costs a gateway CPU time for every token so far."""
 
 
 @dataclass(eq=False, slots=True)
@@ -46,7 +46,7 @@ class Stream:
     finish: int = 0
     resumes: int = 0
     until: float = math.inf
-    """Set once it has finished, or has no gateway."""
+    """When the stream is forgotten. It is set once the stream has finished or lost its gateway."""
     ended_as: tuple[int, int] | None = None
     """The gateway and session to which its end was sent."""
 
@@ -57,7 +57,7 @@ class _Reader:
 
     heard_s: float
     unread: dict[int, float] = field(default_factory=dict)
-    """For each session whose end it has not confirmed: `now` then."""
+    """By session, when each last token was sent that the gateway has not confirmed."""
 
 
 class Holding:
@@ -70,11 +70,11 @@ class Holding:
         self._abandoned: list[Whole] = []
         """Sessions with no gateway, which can no longer be resumed."""
         self._unconfirmed: dict[int, tuple[float, float]] = {}
-        """For each gateway that may not have had an answer's end: `now` then, and its `until`."""
+        """By gateway, when its latest unconfirmed end was sent, and that stream's `until`."""
         self._readers: dict[int, _Reader] = {}
         self._allowance = float(SENT_BYTES_PER_S)
         self._awaited_s = 0.0
-        """For how much longer a stream that is not held may come back."""
+        """For how much longer the client of a stream that is not held may resend it."""
 
     @property
     def is_needed(self) -> bool:

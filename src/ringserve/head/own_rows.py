@@ -1,7 +1,7 @@
-"""Remembers the rows that recent requests have run of their prompts.
+"""Works out a request's cached tokens: the prompt rows that other requests had computed.
 
-A retry may find its own request's rows in the cache, and those do not count as cached. This memory
-is limited, and begins with the service. For an older request, each block's author decides.
+A retry may find its own rows in the prefix cache, and those must not count. The head remembers
+which rows recent requests have run. For an older request, each block's author decides.
 """
 
 from collections import OrderedDict
@@ -22,12 +22,12 @@ class OwnRows:
     def __init__(self, cache: KvCache) -> None:
         self._cache = cache
         self._prompts: OrderedDict[_Prompt, tuple[float, list[tuple[int, int]]]] = OrderedDict()
-        """When each last ran rows, and their starts and ends. No two of those touch."""
+        """For each prompt, when it last ran rows, and the disjoint ranges that it has run."""
         self._since = 0.0
-        """Nothing later has been forgotten. Times are by the clock of time served."""
+        """All rows that ran since this time, on the clock of time served, are remembered."""
 
     def ran(self, session: Session, start: int, end: int, served_s: float) -> None:
-        """These rows are back, of a session that has no token yet."""
+        """Note prefill rows that have returned, for a session that has no token yet."""
         prompt, apart = _prompt_of(session), []
         for span in self._prompts.pop(prompt, (0, []))[1]:
             if span[1] < start or end < span[0]:
@@ -39,7 +39,7 @@ class OwnRows:
             _, (self._since, _) = self._prompts.popitem(last=False)
 
     def settle(self, session: Session) -> None:
-        """Note what a session has saved, once its prompt's last row is back."""
+        """Set `session.saved`, once the prompt's last row has returned."""
         spans = self._prompts[_prompt_of(session)][1]
         own = sum(end - start for start, end in spans)
         session.saved = max(0, len(session.tokens) - own)

@@ -19,7 +19,7 @@ class Pool:
         self._end = end
         self._free: list[int] = []
         self.withheld: set[int] = set()
-        """Those that an older head may still use."""
+        """The numbers that a draining placement's head may still use."""
         self.released: Numbers = np.zeros(0, np.intp)
         """Those whose memory has been given up, the lowest first."""
 
@@ -73,7 +73,7 @@ class Pool:
         self.released = np.sort(np.concatenate(numbers), kind="stable")
 
     def regain(self, count: int) -> None:
-        """Take back the lowest of those."""
+        """Make the lowest `count` released numbers free again."""
         self._free[:0] = self.released[:count][::-1].tolist()
         self.released = self.released[count:].copy()
         self.size += count

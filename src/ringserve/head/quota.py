@@ -73,7 +73,7 @@ class Quota:
         return CacheSize(epoch, self._number, demand, None if self.is_followed else self._released)
 
     def answered(self, answer: CacheSize, *, serving: bool) -> bool:
-        """Return whether there is news for the stages."""
+        """Resize the cache to the devices' quota. Return whether the stages must be told."""
         cache, pool = self._cache, self._cache.pool
         if answer.followed and answer.number == self._number and not self.is_followed:
             pool.regain(self._asked)

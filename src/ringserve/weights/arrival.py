@@ -13,9 +13,9 @@ class Arrival:
         self._make_room = make_room
         self.written = 0
         self.attempt = 0
-        """Raised whenever the bytes so far turn out to be void."""
+        """Counts the times that the bytes so far were discarded."""
         self.failures = 0
-        """The rounds that have ended without it."""
+        """How many rounds of the fetch have failed to get this piece."""
         self.over = False
         self.news = asyncio.Event()
         self._hash = hashlib.sha256()

@@ -1,12 +1,13 @@
-"""A node's choices: in which order to fetch, whom to ask, when to give up, and what to prune.
+"""A node's decisions in a fetch: in which order, from whom, when to give up, and what to prune.
 
-- A node asks the hosts ahead of it in the piece's chain, then those behind, and then the origins:
-  the loader, the hosts with the model's folder, and the URL. So only a chain's first host reaches
-  the origins, which send one copy however long the chain is.
-- While a host ahead is trying too, the node at depth d goes past it only in one round of d + 1. So
-  a source that comes back meets a few hosts.
-- A node waits for a host ahead only while that host gets bytes from further ahead. So one with no
-  access blocks nobody. Patience grows with depth, so the first that has access feeds the rest.
+The hosts that need a piece form a *chain*, and each passes the piece on to the next. The *origins*
+are the loader, the hosts that have the model's folder, and the URL.
+
+- A node asks the hosts ahead of it in the chain, then those behind, and then the origins. So only
+  the chain's first host reaches the origins, which send one copy however long the chain is.
+- While a host ahead is failing too, the node at depth d tries the origins in one round of d + 1.
+- A node waits for a host ahead only while that host receives bytes. It waits longer the deeper it
+  is, so the first host that can reach an origin feeds the rest.
 - A failure is final only once every node that might have the piece has said that it does not.
 """
 
@@ -45,7 +46,7 @@ class Miss(Enum):
     TRYING = auto()
     WRONG = auto()
     SILENT = auto()
-    """It could not be reached, or broke off. Waiting may mend that."""
+    """The supplier could not be reached, or broke off. A later try may succeed."""
 
 
 @dataclass
@@ -80,18 +81,18 @@ class Choices:
         return supplier.kind == "host" and supplier.name in self._route(piece).ahead
 
     def patience_s(self, piece: Piece) -> float:
-        """Never more than half of the load's own."""
+        """How long to wait for an idle host ahead. It is at most half of the load's time limit."""
         step_s = min(PATIENCE_S, self.share.limit_s / 2 / PATIENT_STEPS)
         return step_s * min(1 + self._route(piece).depth, PATIENT_STEPS)
 
     def fed(self, piece: Piece, supplier: Supplier, at: float) -> None:
-        """What comes from the hosts behind is no reason for them to wait."""
+        """Note that bytes arrived. Bytes from a host behind do not count, or it would wait too."""
         is_behind = supplier.kind == "host" and supplier.name in self._route(piece).behind
         if not is_behind or supplier.name in self.share.holders:
             self._fed_at = max(self._fed_at, at)
 
     def worked(self, now: float) -> None:
-        """Nor is work on this node's own disk, once the node has shown that it needs more."""
+        """Note progress on this node's own disk. It counts only until a round has failed."""
         if not self._failed_rounds:
             self._fed_at = now
 

@@ -186,7 +186,7 @@ class Courier:
         self.changed()
 
     async def _look_for(self, share: Share) -> None:
-        """An operator may bring the folder at any time."""
+        """Poll for the model's folder on this node, since an operator may copy it at any time."""
         own, key = model_folder(share.model, self._root), (share.generation, share.model)
         folders = [own, self._depot / share.inventory.digest()]
         while any((each.generation, each.model) == key for each in self.stock.shares.shares):
@@ -198,6 +198,6 @@ class Courier:
             await asyncio.sleep(LOOK_AGAIN_S)
 
     async def _prune(self) -> None:
-        """A helper prunes whenever it gets orders."""
+        """Start a helper, which prunes the depot whenever it gets orders."""
         if await asyncio.to_thread(os.path.isdir, self._depot):
             self._due.set()

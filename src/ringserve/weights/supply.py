@@ -33,7 +33,7 @@ from ringserve.weights.pipe import SILENT_S, Pipe, invitation
 from ringserve.weights.window import Window, mark_as_bulk
 
 NEWS_S = 3.0
-"""A peer may hear of a generation this long before this node does."""
+"""How long to wait for news of a generation that a peer has asked about."""
 STALLED_S = 30.0
 """Peers stop waiting for a node whose disk and suppliers have given it nothing for this long."""
 TURNS = 4

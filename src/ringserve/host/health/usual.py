@@ -1,4 +1,4 @@
-"""What a stage or a link costs when it is well. Hosts and the loader each keep that past."""
+"""The baseline cost of a healthy stage or link, against which a slow one is judged."""
 
 from dataclasses import dataclass
 

@@ -1,4 +1,4 @@
-"""What one host hears of its neighbours. It forms no opinion: the loader's `Judge` does that.
+"""Monitors a host's neighbours in its rings, and reports to the loader's `Judge`, which decides.
 
 - Neighbours send each other a full-size pulse, at every tick while they have work or doubts. A
   neighbour is unheard once its pulse is a tick late, which may be between two ticks.

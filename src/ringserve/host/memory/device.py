@@ -36,9 +36,9 @@ class Allocation:
     block_bytes: int = 0
     """With no `sizes`, these two are 0 or a guess until the stage has been ready."""
     copy: Copy | None = None
-    """Of the weights. It is None while the stage holds nothing."""
+    """Which copy of the weights the stage uses, or None while it holds nothing."""
     blocks: int | None = 0
-    """It is None for what an earlier agent left, until the stage has said."""
+    """The cache's size. It is None for an earlier agent's stage, until that stage reports it."""
     released: bytes | None = None
     """The blocks that have no memory, if the stage is known to have all the others."""
     resizing: bytes | None = None
@@ -48,7 +48,7 @@ class Allocation:
     """For each placement, the epoch and number of its newest `CacheSize`."""
     leaving: bool = False
     down_s: float = 0
-    """Since a head last had a surveyed epoch on the stage."""
+    """The time since a head last served on the stage."""
     up_s: float = 0
     lacks_room: bool = False
     shares: bool = False
