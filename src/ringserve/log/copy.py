@@ -6,7 +6,6 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 from xxhash import xxh3_64_digest
 
 from ringserve.log import reserve
@@ -206,13 +205,14 @@ class Copy:
             last = self.extent().last
             return self.page(last - 1, last)[0].record() if last else Record()
 
-    def add_confirmed(self, records: Sequence[Record], floors: Indexes = ZEROS) -> None:
-        """Continue the copy with records whose order is settled. `floors` explain their gaps."""
+    def add_confirmed(self, after: int, records: Sequence[Record], floors: Indexes = ZEROS) -> None:
+        """Continue a copy that ends at `after`. `floors` explain any gaps between the records."""
         rows, last = [record.row() for record in records], records[-1]
-        floors = capped(last.index, floors, last.floors)
         with self.transaction(sum(len(row.body) for row in rows)):
-            extent = replace(self.extent(), last=last.index, confirmed=last.index, floors=floors)
-            self.write(replace(extent, is_whole=True), records[0].index - 1, rows)
+            if (extent := self.extent()).last != after:
+                raise StoreError("the loader's copy of the log has changed under it")
+            floors = capped(last.index, extent.floors, capped(last.index, floors, last.floors))
+            self.write(Extent(last.index, last.index, floors, is_whole=True), after, rows)
             self.trim(floors, 2 * len(rows))
 
     def close(self) -> None:

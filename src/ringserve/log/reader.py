@@ -92,7 +92,7 @@ class Reader:
             after = 0
             while (page := await self.call(partial(next_page, after)))[0]:
                 records = [row.record() for row in page[0]]
-                await worker.call(partial(backup.add_confirmed, records, page[1]))
+                await worker.call(partial(backup.add_confirmed, after, records, page[1]))
                 after = records[-1].index
             await worker.call(backup.put_away)
 

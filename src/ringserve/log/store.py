@@ -121,7 +121,7 @@ def create(location: str | Path, cluster_id: str) -> None:
     with closing(Copy(location, cluster_id)) as copy:
         if copy.outline().last:
             raise RingserveError(f"{copy.database.path or 'the database'} already holds a log")
-        copy.add_confirmed([Record().followed_by(0, "log", b"")])
+        copy.add_confirmed(0, [Record().followed_by(0, "log", b"")])
 
 
 def is_missing(location: str | Path, cluster_id: str) -> bool:

@@ -4,7 +4,6 @@ import logging
 from collections.abc import Sequence
 from functools import partial
 
-from ringserve.log.disk import Extent
 from ringserve.log.errors import DeposedError, StoreError
 from ringserve.log.etcd import peers, tail
 from ringserve.log.etcd.requests import Etcd
@@ -94,20 +93,9 @@ class Follower:
 
     async def add(self, records: Sequence[Record], floors: Indexes = ZEROS) -> None:
         """Continue the copy with confirmed records. They may skip what `floors` release."""
-        copy, rows = self._reader.copy, [record.row() for record in records]
-        after, last = (await self.last()).index, records[-1]
-
-        def write() -> None:
-            with copy.transaction(sum(len(row.body) for row in rows)):
-                if (extent := copy.extent()).last != after:
-                    raise StoreError("the loader's copy of the log has changed under it")
-                highest = tuple(map(max, extent.floors, last.floors, floors))
-                copy.write(Extent(last.index, last.index, highest, is_whole=True), after, rows)
-                copy.trim(last.floors, 2 * len(rows))
-
-        self._last = None
-        await self._reader.call(write)
-        self._last = last
+        after, self._last = (await self.last()).index, None
+        await self._reader.call(partial(self._reader.copy.add_confirmed, after, records, floors))
+        self._last = records[-1]
 
     async def _empty(self) -> None:
         self._last, path = None, await self._reader.call(self._reader.copy.set_aside)
