@@ -126,22 +126,24 @@ class Checks:
     def stuck(self, seen, why):
         self.refused.add(seen)
 
-    def switched_off(self, seen):
-        self.refused.add(seen)
+    def switched_off(self):
+        self.refused.add(None)
 
-    def failed(self, generation, ring=None):
-        mine = (each for each in self.refused if each.generation == generation)
-        return generation == self.late and (ring in self.refused if ring else any(mine))
+    def failed(self, ring=None):
+        return self.late and (ring in self.refused if ring else bool(self.refused))
 
-    def stopped(self, target):
-        standing = {ring[:2] for ring in self.world.rings if ring.state < DRAINING}
-        return any((target.generation, name) not in standing for name in target.ring_names)
+
+def has_stopped(world, target):
+    standing = {ring[:2] for ring in world.rings if ring.state < DRAINING}
+    return any((target.generation, name) not in standing for name in target.ring_names)
 
 
 def reconciled(world, late=0):
     for _ in range(50):
         rings = see(world)
-        step = reconcile(world.intent, list(rings), Checks(world, rings, late))
+        wanted = (target.generation for target in world.intent.wanted())
+        checks = {number: Checks(world, rings, number == late) for number in wanted}
+        step = reconcile(world.intent, list(rings), checks)
         if step is None:
             return world
         after = take(world, step, rings)
@@ -168,7 +170,8 @@ def take(world, step, rings):
             return world.put(old, [ring._replace(state=step.state) for ring in kept])
         case FallBack():
             number = world.number if step.renumber else intent.good.generation if intent.good else 0
-            intent = intents.fall_back(intent, number, disturbed=step.disturbed)
+            disturbed = step.disturbed or bool(intent.good and has_stopped(world, intent.good))
+            intent = intents.fall_back(intent, number, disturbed=disturbed)
             return world._replace(intent=intent, number=world.number + step.renumber)
         case FailCanary():
             return world._replace(intent=intents.fail_canary(intent))

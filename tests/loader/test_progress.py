@@ -139,9 +139,12 @@ def test_the_cache_that_a_ring_has_lent_is_that_of_its_tightest_device():
         return DeviceStatus(ring, 0, 73 * 10**9, 0, 0, {1: rows, 2: 16})
 
     agents = world.core.fleet.agents
-    agents["h1"].devices = device(name, whole // 2), device("another", 16)
+    tight = device(name, whole // 2), device("another", 16)
+    agents["h1"].as_agent = replace(agents["h1"].as_agent, devices=tight)
     starting_alone = replace(device(name, 0), cache_rows={1: 0})
-    agents["h2"].devices = device(name, whole // 4), starting_alone
+    agents["h2"].as_agent = replace(
+        agents["h2"].as_agent, devices=(device(name, whole // 4), starting_alone)
+    )
     assert "(75% lent)" in "\n".join(render(world.core.status(), False, None))
 
 
@@ -186,9 +189,9 @@ def test_a_canary_shows_its_own_cost():
     world.load(plan("b", PAIR), share=0.05)
     assert [row.step_s for row in world.status().loads] == pytest.approx([0.02, 0.05])
     late = Window({"completed": 10, "late": 5})
-    world.core.fleet.gateways["g1"].traffic = (
-        Traffic(1, late, late, before=Window({"completed": 99})),
-    )
+    gateway = world.core.fleet.gateways["g1"]
+    traffic = (Traffic(1, late, late, before=Window({"completed": 99})),)
+    gateway.as_gateway = replace(gateway.as_gateway, traffic=traffic)
     status = world.core.status()
     assert "with generation 2, which is 2.5 times as slow" in status.problems[0].text
     assert [(row.completed, row.late) for row in status.traffic_before] == [(99, 0)]

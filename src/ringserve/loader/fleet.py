@@ -8,11 +8,9 @@ from functools import lru_cache
 
 from ringserve.loader.journal.live import LiveRing
 from ringserve.loader.journal.records import NodeRole
-from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.control import (
     AgentStatus,
     Assignment,
-    DeviceStatus,
     Fetching,
     GatewayStatus,
     Staged,
@@ -26,7 +24,6 @@ from ringserve.protocol.handshake import Hello
 from ringserve.protocol.health import Neighbour
 from ringserve.protocol.operator import Problem
 from ringserve.protocol.sessions import RingReport
-from ringserve.protocol.traffic import Traffic
 from ringserve.protocol.weights import Shares
 
 CLEAR_MEMORY = (
@@ -38,6 +35,7 @@ UNSIGNED = (
     f"credential was stolen, rotate, and otherwise stop it, {CLEAR_MEMORY}"
 )
 
+_NO_AGENT, _NO_GATEWAY = AgentStatus(0, 0, (), ()), GatewayStatus(0, 0)
 _shared_set = lru_cache(maxsize=4)(frozenset[RingId])
 """Most gateways name the same rings, and each ring is looked for in every gateway's set."""
 
@@ -85,32 +83,22 @@ class Node:
     sequence: int = 0
     asked_at: float | None = None
     """The newest status that has no `Current` yet."""
+    as_agent: AgentStatus = _NO_AGENT
+    as_gateway: GatewayStatus = _NO_GATEWAY
+    """Its last status. The other role's stays blank, and the fields below index parts of it."""
     stages: dict[tuple[RingId, int], StageStatus] = field(default_factory=dict)
     reports: dict[RingId, RingReport] = field(default_factory=dict)
-    problem: str = ""
     stopping: bool = False
-    starved: bool = False
-    disk_stalled_s: float = 0
     neighbours: dict[str, Neighbour] = field(default_factory=dict)
     staged: dict[int, Staged] = field(default_factory=dict)
     fetching: dict[int, Fetching] = field(default_factory=dict)
     """Both are by generation."""
-    devices: tuple[DeviceStatus, ...] = ()
     shares: Shares = field(default_factory=Shares)
     """As they were last sent."""
     fetched: dict[int, tuple[int, float]] = field(default_factory=dict)
     """By generation: the most bytes that the present fetch has had, and when it last grew."""
-    device_bytes: int = 0
-    host_bytes: int = 0
     needed: frozenset[RingId] = frozenset()
     healthy: frozenset[RingId] = frozenset()
-    unready: dict[int, str] = field(default_factory=dict)
-    requests: int = 0
-    held: int = 0
-    full: bool = False
-    lease_s: float | None = None
-    api_keys: KeysFile | None = None
-    traffic: tuple[Traffic, ...] = ()
     trials: dict[RingId, Trial] = field(default_factory=dict)
     unreachable: tuple[Unreachable, ...] = ()
     questions: dict[Hashable, Question] = field(default_factory=dict)
@@ -165,27 +153,16 @@ class Node:
         self.sequence = status.sequence
         self.asked_at = status.asked_at
         if isinstance(status, AgentStatus):
+            self.as_agent = status
             self.stages = {(stage.ring, stage.index): stage for stage in status.stages}
             self.reports = {report.ring: report for report in status.rings}
-            self.problem = status.problem
             self.stopping |= status.stopping
-            self.starved = status.starved
-            self.disk_stalled_s = status.disk_stalled_s
             self.neighbours = {each.host: each for each in status.neighbours}
             self.staged = {each.generation: each for each in status.staged}
-            self.devices = status.devices
-            self.device_bytes = status.device_bytes
-            self.host_bytes = status.host_bytes
         else:
+            self.as_gateway = status
             self.needed = frozenset(status.needed)
             self.healthy = _shared_set(status.healthy)
-            self.unready = status.unready
-            self.requests = status.requests
-            self.held = status.held
-            self.full = status.full
-            self.lease_s = status.lease_s
-            self.api_keys = status.api_keys
-            self.traffic = status.traffic
             self.trials = {trial.ring: trial for trial in status.trials}
         self.unreachable = status.unreachable
         self.fetching = {each.generation: each for each in status.fetching}
@@ -197,8 +174,8 @@ class Node:
         states = [(at, stage.state) for at, stage in self.stages.items()]
         health = [(at, report.healthy, report.drained) for at, report in self.reports.items()]
         heard = [each.state for each in self.neighbours.values()]
-        of_agent = states, health, heard, self.staged, self.problem
-        of_gateway = self.needed, self.unready, self.trials, self.healthy
+        of_agent = states, health, heard, self.staged, self.as_agent.problem
+        of_gateway = self.needed, self.as_gateway.unready, self.trials, self.healthy
         return self.sequence, self.fetching_news, of_agent, of_gateway
 
 

@@ -70,7 +70,9 @@ def _sound_s(review: Review) -> dict[str, float]:
     state = review.state
     back = sorted(state.given_up.keys() - state.recovered - state.leftovers.keys())
     agents = filter(None, map(review.fleet.agents.get, back))
-    sound = (agent for agent in agents if not (agent.problem or agent.disk_stalled_s))
+    sound = (
+        agent for agent in agents if not (agent.as_agent.problem or agent.as_agent.disk_stalled_s)
+    )
     attempts = ((agent.name, agent.link, agent.failed_proofs) for agent in sound)
     sound_s = review.deadlines("spares").track("sound", attempts)
     return {host: seconds for (host, _, _), seconds in sound_s.items()}

@@ -174,7 +174,7 @@ def _evidence(review: Review, ring: LiveRing, late: set[str]) -> Evidence:
     stages = fleet.stages(ring) if ring.state >= RingState.SERVING else []
     gone = gone if gone and _is_broken(fleet, ring) else []
     near = (fleet.agents.get(host) for host in (*ring.hosts, *ring.ring.standby))
-    starved = [agent.name for agent in near if agent and agent.starved]
+    starved = [agent.name for agent in near if agent and agent.as_agent.starved]
     return Evidence(ring.ring, gone, words, stages, unseen, starved, fleet.agents, fleet.hung_up_at)
 
 
@@ -205,8 +205,8 @@ def _ends_the_way_back(review: Review, ring: LiveRing) -> list[Suspicion]:
 def _has_a_dead_disk(review: Review, ring: LiveRing) -> list[Suspicion]:
     """If several are stalled, they may share their storage, or all be writing weights."""
     near = map(review.fleet.agents.get, {*ring.hosts, *ring.ring.standby})
-    match [agent for agent in near if agent and agent.disk_stalled_s]:
-        case [agent] if agent.name in ring.hosts and agent.disk_stalled_s >= DEAD_DISK_S:
+    match [agent for agent in near if agent and agent.as_agent.disk_stalled_s]:
+        case [agent] if agent.name in ring.hosts and agent.as_agent.disk_stalled_s >= DEAD_DISK_S:
             if _needs_its_disk(review, ring, agent.name):
                 return [Suspicion((agent.name,), "its disk does not answer", stops=False)]
     return []

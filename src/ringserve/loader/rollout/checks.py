@@ -15,7 +15,7 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from ringserve.loader.journal.intent import Intent, Target
+from ringserve.loader.journal.intent import Target
 from ringserve.loader.journal.live import LiveLoad, LiveRing
 from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review, cannot_start, listed, place, placement_s, trouble
@@ -30,45 +30,8 @@ RETRIED_S = 15.0
 """Within this long, nodes try a stage, a tokenizer or a check of weights again after a failure."""
 
 
-class Checks:
-    """For one call of `reconcile`."""
-
-    def __init__(self, review: Review, intent: Intent) -> None:
-        self._state = review.state
-        loads = (review.state.live[target.generation] for target in intent.wanted())
-        self.loads = {live.generation: LoadChecks(review, live) for live in loads}
-
-    def verified(self, ring: Seen) -> bool:
-        load = self.loads[ring.generation]
-        return load.verified(load.ring(ring))
-
-    def cleared(self, ring: Seen) -> bool:
-        load = self.loads[ring.generation]
-        return load.cleared(load.ring(ring))
-
-    def proven(self, ring: Seen) -> bool:
-        load = self.loads[ring.generation]
-        return load.proven(load.ring(ring))
-
-    def stuck(self, ring: Seen, why: str) -> None:
-        load = self.loads[ring.generation]
-        if ring.state == RingState.SERVING and not ring.healthy:
-            why += f": {trouble(load.fleet, load.ring(ring))}"
-        load.wait(why, "stuck", ring.id)
-
-    def switched_off(self, ring: Seen) -> None:
-        load = self.loads[ring.generation]
-        load.errors.setdefault(None, f"{only_drained(load.live)} and switched off")
-
-    def failed(self, generation: int, ring: Seen | None = None) -> bool:
-        errors = self.loads[generation].errors
-        return ring.id in errors if ring else bool(errors)
-
-    def stopped(self, target: Target) -> bool:
-        return _stopped(self._state, target)
-
-
-def _stopped(state: State, target: Target) -> bool:
+def has_stopped(state: State, target: Target) -> bool:
+    """Whether one of its rings has served, and now drains or is retired."""
     load = state.load(target.generation)
     latest = {ring.name: ring for ring in load.rings.values()} if load else {}
     rings = (latest[name] for name in target.ring_names if name in latest)
@@ -90,6 +53,8 @@ def can_fail(state: State, live: LiveLoad) -> bool:
 
 
 class LoadChecks:
+    """One wanted load's `reconcile.Checks`, for one call of `reconcile`."""
+
     def __init__(self, review: Review, live: LiveLoad) -> None:
         self.review = review
         self.state = review.state
@@ -112,8 +77,16 @@ class LoadChecks:
     def _tried_s(self) -> float:
         return self.review.now - self.review.tried_at.get(self.live.generation, -math.inf)
 
-    def ring(self, seen: Seen) -> LiveRing:
-        return self.live.rings[seen.id.ring]
+    def failed(self, seen: Seen | None = None) -> bool:
+        return seen.id in self.errors if seen else bool(self.errors)
+
+    def stuck(self, seen: Seen, why: str) -> None:
+        if seen.state == RingState.SERVING and not seen.healthy:
+            why += f": {trouble(self.fleet, self.live.rings[seen.id.ring])}"
+        self.wait(why, "stuck", seen.id)
+
+    def switched_off(self) -> None:
+        self.errors.setdefault(None, f"{only_drained(self.live)} and switched off")
 
     def obstacle_s(self, *name: Hashable) -> float:
         """Note something that is in the load's way, and return for how long it has been."""
@@ -157,7 +130,8 @@ class LoadChecks:
             self.wait(lag.why, "fetch")
         return not (lag.why and self.can_fail)
 
-    def cleared(self, ring: LiveRing) -> bool:
+    def cleared(self, seen: Seen) -> bool:
+        ring = self.live.rings[seen.id.ring]
         if not self._fetched:
             return False
         leftovers, generation = self.state.leftovers, self.live.generation
@@ -187,7 +161,7 @@ class LoadChecks:
     def _undisturbed(self) -> dict[str, bool]:
         """Whether each old ring is broken. It is empty in a rollback, or once one has stopped."""
         good = self.state.intent(self.live).good
-        if not (self.can_fail and good) or _stopped(self.state, good):
+        if not (self.can_fail and good) or has_stopped(self.state, good):
             return {}
         old = (ring for ring in self._others if ring.id.generation != self.live.generation)
         return {ring.name: self.review.see(ring).broken for ring in old}
@@ -202,7 +176,8 @@ class LoadChecks:
             self.waits.append(f"reading the weights on {listed('standby', standbys)}")
         return all([self._standbys_ready(ring), not unstaged, not standbys])
 
-    def verified(self, ring: LiveRing) -> bool:
+    def verified(self, seen: Seen) -> bool:
+        ring = self.live.rings[seen.id.ring]
         if not self._fetched:
             return False
         load = self.live.load
@@ -222,7 +197,8 @@ class LoadChecks:
             self.wait(links.obstacle, "links", ring.id)
         return not links.obstacle
 
-    def proven(self, ring: LiveRing) -> bool:
+    def proven(self, seen: Seen) -> bool:
+        ring = self.live.rings[seen.id.ring]
         if ring.state == RingState.SERVING:
             if not self.fleet.healthy(ring):
                 self.unhealthy(ring)
@@ -294,7 +270,7 @@ class LoadChecks:
     def _gateways_ready(self) -> bool:
         unready = self.fleet.gateways_behind(self.live.sequence)
         for name, gateway in self.fleet.gateways.items():
-            error = gateway.unready.get(self.live.generation)
+            error = gateway.as_gateway.unready.get(self.live.generation)
             if error:
                 self._fail(f"gateway {name} cannot load the tokenizer: {error}", None, name)
             if error is not None and name not in unready:

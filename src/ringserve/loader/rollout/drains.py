@@ -104,7 +104,7 @@ def _is_finished(review: Review, ring: LiveRing, sequence: int) -> bool:
     if report and report.healthy:
         head = fleet.agents[ring.ring.head]
         # The report may be of an earlier rest. But a host with a dead disk confirms no assignment.
-        return report.drained and (head.has(sequence) or head.disk_stalled_s > 0)
+        return report.drained and (head.has(sequence) or head.as_agent.disk_stalled_s > 0)
     if _has_silent_gateway(review):
         # Its streams may wait too, but no outage is prolonged for that chance.
         is_down = bool(fleet.gateways) and not review.answering(ring.lineage)

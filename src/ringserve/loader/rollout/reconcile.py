@@ -5,7 +5,7 @@ The one safety rule is `_may_displace`. Nothing else takes a ring that answers o
 unless its successor answers, or the operator has rolled it back.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -18,7 +18,7 @@ from ringserve.protocol.plan.schema import Ring
 
 
 class Checks(Protocol):
-    """Questions for the nodes about a wanted ring. A "no" starts or continues a deadline."""
+    """Questions for the nodes about one wanted load. A "no" starts or continues a deadline."""
 
     def verified(self, ring: Seen) -> bool:
         """Its hosts are in contact, and have all that can be checked before a stage starts."""
@@ -32,14 +32,11 @@ class Checks(Protocol):
     def stuck(self, ring: Seen, why: str) -> None:
         """It waits for something that only an operator or a repair can change."""
 
-    def switched_off(self, ring: Seen) -> None:
-        """Like every ring of its load it is drained and dead, which is an error at once."""
+    def switched_off(self) -> None:
+        """Every ring of the load is drained and dead, which is an error at once."""
 
-    def failed(self, generation: int, ring: Seen | None = None) -> bool:
-        """A question about it has met an error or its deadline."""
-
-    def stopped(self, target: Target) -> bool:
-        """One of its rings has served, and now drains or is retired."""
+    def failed(self, ring: Seen | None = None) -> bool:
+        """A question about that ring, or about any, has met an error or its deadline."""
 
 
 @dataclass(frozen=True)
@@ -65,7 +62,7 @@ class FallBack:
     renumber: bool
     """No ring of `good` serves, so it needs a new generation."""
     disturbed: bool
-    """Clients have had the new weights, or have lost a ring for them."""
+    """The new weights serve, or the old ones do not."""
 
 
 @dataclass(frozen=True)
@@ -83,10 +80,13 @@ class StartNext:
 Step = Add | Advance | FallBack | FailCanary | StartNext | Intent
 
 
-def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | None:
-    """Apply the step and ask again, until there is none. Only then may nodes hear of it."""
+def reconcile(intent: Intent, rings: Sequence[Seen], checks: Mapping[int, Checks]) -> Step | None:
+    """Apply the step and ask again, until there is none. Only then may nodes hear of it.
+
+    `checks` has an entry for each wanted generation.
+    """
     if intent.good and not intent.want:
-        return _fall_back(intent, rings, checks)
+        return _fall_back(intent, rings)
     room = Room(intent, rings)
     for target in intent.wanted():
         present = {r.name for r in rings if r.generation == target.generation and room.is_wanted(r)}
@@ -106,14 +106,14 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | N
     if any(ring.in_service and ring.generation >= intent.rollback > intent.floor for ring in rings):
         return replace(intent, floor=intent.rollback)
     for target in intent.wanted():
-        rollout = _Rollout(intent, target, rings, room, checks)
+        rollout = _Rollout(intent, target, rings, room, checks[target.generation])
         step = rollout.step()
-        if checks.failed(target.generation):
+        if rollout.checks.failed():
             # With nothing to go back to, the rings that serve are the best that there is.
             if target is intent.want and not intent.good and rollout.within(RingState.SERVING):
                 return settle(intent)
             if target is intent.want and intent.pending:
-                return _fall_back(intent, rings, checks)
+                return _fall_back(intent, rings)
             serves = rollout.within(RingState.SERVING) or rollout.old
             has_served = serves or target.generation == intent.renewed_canary
             if target is intent.canary and (intent.canary_before or not has_served):
@@ -123,14 +123,14 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | N
     return StartNext(intent.queued) if intent.queued and not intent.under_way else None
 
 
-def _fall_back(intent: Intent, rings: Sequence[Seen], checks: Checks) -> FallBack:
+def _fall_back(intent: Intent, rings: Sequence[Seen]) -> FallBack:
     good = intent.good
     if good is None:
         return FallBack(renumber=False, disturbed=False)
     serving = [ring for ring in rings if ring.state == RingState.SERVING]
     own = any(ring.generation == good.generation for ring in serving)
     others = any(ring.generation != good.generation and not ring.held for ring in serving)
-    return FallBack(renumber=not own, disturbed=not own or others or checks.stopped(good))
+    return FallBack(renumber=not own, disturbed=not own or others)
 
 
 class _Rollout:
@@ -206,7 +206,7 @@ class _Rollout:
         for ring in self.undrained:
             self.checks.stuck(ring, "it is all that would be left, and does not answer")
         if not self.undrained and all(ring.dead for ring in self.own):
-            self.checks.switched_off(self.own[0])
+            self.checks.switched_off()
         elif not self.undrained and any(ring.in_service for ring in self.old):
             self.checks.stuck(self.own[0], "it is drained, and waits for `ringserve undrain`")
         return False
@@ -258,7 +258,7 @@ class _Rollout:
             return not (is_whole or self.within(RingState.SERVING))
         others = [ring for ring in self.old if ring.generation != self.target.generation]
         if not self.pending:  # A rollback has no way back, so any ring is better than none.
-            failed = self.checks.failed(self.target.generation)
+            failed = self.checks.failed()
             others = [ring for ring in others if ring.answers and not failed]
         waiting = [ring for ring in self.within(RingState.WAITING) if not ring.drained]
         return self.at_once and bool(others) and len(ready) < len(placing) + len(waiting)
@@ -312,7 +312,7 @@ class _Rollout:
                 return going
             # A ring that is being verified keeps its turn, so that hosts read for few at a time.
             costs_a_turn = not ring.drained and any(each.answers for each in going)
-            turns -= costs_a_turn and not self.checks.failed(ring.generation, ring)
+            turns -= costs_a_turn and not self.checks.failed(ring)
         for ring in broken if any(blockers.values()) else ():
             self.checks.stuck(ring, "no other ring gives way while this one is out")
         return []

@@ -1,5 +1,6 @@
 """Carries out the reconciler's steps in the journal."""
 
+from collections.abc import Mapping
 from random import Random
 from typing import assert_never
 
@@ -12,7 +13,7 @@ from ringserve.loader.journal import intent as intents
 from ringserve.loader.journal.intent import Intent, Target
 from ringserve.loader.review import Review
 from ringserve.loader.rollout import ways_back
-from ringserve.loader.rollout.checks import Checks
+from ringserve.loader.rollout.checks import LoadChecks, has_stopped
 from ringserve.loader.rollout.reconcile import (
     Add,
     Advance,
@@ -37,13 +38,15 @@ def advance(review: Review) -> dict[int, Outlook]:
         _renew(review, lineage)
         while True:
             intent = state.intents.get(lineage, Intent())
-            checks = Checks(review, intent)
+            checks = {
+                t.generation: LoadChecks(review, state.live[t.generation]) for t in intent.wanted()
+            }
             step = reconcile(intent, list(map(review.see, state.rings(lineage))), checks)
             if step is None:
                 break
             _take(review, lineage, step, checks)
-        outlooks |= {number: outlook(each) for number, each in checks.loads.items()}
-        for each in checks.loads.values():
+        outlooks |= {number: outlook(each) for number, each in checks.items()}
+        for each in checks.values():
             each.clear_other_obstacles()
     for number in state.live.keys() - outlooks.keys():
         for purpose in "load", "progress":
@@ -51,7 +54,7 @@ def advance(review: Review) -> dict[int, Outlook]:
     return outlooks
 
 
-def _take(review: Review, lineage: int, step: Step, checks: Checks) -> None:
+def _take(review: Review, lineage: int, step: Step, checks: Mapping[int, LoadChecks]) -> None:
     journal, state = review.journal, review.state
     intent = state.intents[lineage]
     match step:
@@ -67,7 +70,7 @@ def _take(review: Review, lineage: int, step: Step, checks: Checks) -> None:
         case FailCanary():
             assert intent.canary
             failed = intent.canary.generation
-            error = checks.loads[failed].error
+            error = checks[failed].error
             if intent.canary_before:
                 _note_undoing(review, failed, error)
             else:
@@ -93,19 +96,22 @@ def _start_next(review: Review, lineage: int, target: Target) -> None:
         journal.intend(lineage, intents.load(intent, replace(target, plan=plan)))
 
 
-def _fall_back(review: Review, lineage: int, step: FallBack, checks: Checks) -> None:
+def _fall_back(
+    review: Review, lineage: int, step: FallBack, checks: Mapping[int, LoadChecks]
+) -> None:
     journal = review.journal
     intent = review.state.intents[lineage]
     want, good = intent.want, intent.good
     number = good.generation if good else 0
+    disturbed = step.disturbed or bool(good and has_stopped(review.state, good))
     if good and step.renumber:
         why = f"generation {want.generation} failed" if want else "its successor was unloaded"
         number = _save_again(review, lineage, good, f"rollback to generation {number}: {why}")
-    fallen = intents.fall_back(intent, number, disturbed=step.disturbed)
+    fallen = intents.fall_back(intent, number, disturbed=disturbed)
     journal.intend(lineage, ways_back.after_outcome(review.state, intent, fallen))
     if want:
-        error = checks.loads[want.generation].error
-        restores = number if step.disturbed else 0
+        error = checks[want.generation].error
+        restores = number if disturbed else 0
         if want.generation == number:
             _note_undoing(review, number, error, restores)
         else:

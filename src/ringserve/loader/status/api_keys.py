@@ -11,7 +11,7 @@ def problems(fleet: Fleet) -> Iterator[Problem]:
     """A gateway with no such file listens only on loopback, and is left out."""
     alike: defaultdict[tuple[bytes, int], list[str]] = defaultdict(list)
     for name, gateway in sorted(fleet.gateways.items()):
-        if file := gateway.api_keys:
+        if file := gateway.as_gateway.api_keys:
             alike[file.digest, file.keys].append(name)
             if file.problem:
                 text = f"gateway {name} still uses its old API keys: {file.problem}"

@@ -147,7 +147,9 @@ def _cache_lent(review: Review, ring: LiveRing) -> float:
     generation = ring.id.generation
     whole = review.state.live[generation].load.plan.limits.cache_rows
     agents = filter(None, map(review.fleet.agents.get, ring.hosts))
-    devices = (each for agent in agents for each in agent.devices if each.ring == ring.name)
+    devices = (
+        each for agent in agents for each in agent.as_agent.devices if each.ring == ring.name
+    )
     shared = (each for each in devices if len(each.cache_rows) > 1)
     return 1 - min([whole, *(each.cache_rows.get(generation, whole) for each in shared)]) / whole
 
@@ -255,9 +257,16 @@ def _nodes(state: State, fleet: Fleet) -> Iterator[NodeRow]:
         address = state.roster(role)[name]
         drained = role == "agent" and name in state.resting_hosts
         if node := fleet.nodes[role].get(name):
-            work = node.requests, node.held, node.device_bytes, node.host_bytes, node.devices
+            agent, gateway = node.as_agent, node.as_gateway
+            work = (
+                gateway.requests,
+                gateway.held,
+                agent.device_bytes,
+                agent.host_bytes,
+                agent.devices,
+            )
             row = NodeRow(role, name, address, True, node.hello.software, drained, *work)
-            if role == "gateway" and (node.unready or healthy - node.healthy):
+            if role == "gateway" and (node.as_gateway.unready or healthy - node.healthy):
                 row = replace(row, unready=True)
         else:
             row = NodeRow(role, name, address, False, drained=drained)
@@ -350,7 +359,7 @@ def _node_problems(review: Review) -> Iterator[Problem]:
         if name not in fleet.gateways:
             text = f"no contact with gateway {name}, whose lease ends within a day"
             yield Problem("gateway_silent", f"{text}; if gone, forget it")
-        elif (left_s := fleet.gateways[name].lease_s) is not None and left_s < WARN_S:
+        elif (left_s := fleet.gateways[name].as_gateway.lease_s) is not None and left_s < WARN_S:
             text = f"gateway {name} admits requests for only {left_s / 3600:.1f} more hours"
             yield Problem("lease_ending", f"{text}, since the loader cannot renew its lease")
     for (role, name), at in fleet.rivals.items():
@@ -363,12 +372,12 @@ def _node_problems(review: Review) -> Iterator[Problem]:
         name = node.hello.name
         if node.hello.software != __version__:
             versions.setdefault(node.hello.software, []).append(name)
-        if node.problem:
-            yield Problem("host_problem", f"host {name}: {node.problem}")
+        if node.as_agent.problem:
+            yield Problem("host_problem", f"host {name}: {node.as_agent.problem}")
         for fetch in node.fetching.values():
             if fetch.error:
                 yield Problem("fetch_failing", fetching.failure(node, fetch), name)
-        for generation, error in node.unready.items():
+        for generation, error in node.as_gateway.unready.items():
             if error:
                 text = f"gateway {name} cannot load generation {generation}'s tokenizer: {error}"
                 yield Problem("tokenizer_failed", text)
@@ -402,6 +411,6 @@ def _faults(fleet: Fleet, ring: LiveRing) -> Iterator[Problem]:
 
 def _full_gateways(fleet: Fleet) -> Iterator[Problem]:
     for name, gateway in sorted(fleet.gateways.items()):
-        if gateway.full:
+        if gateway.as_gateway.full:
             text = f"gateway {name} has used up its one core, and refuses requests; add gateways"
             yield Problem("gateway_full", text)

@@ -94,7 +94,8 @@ def problems(review: Review) -> Iterator[Problem]:
     if refused := everywhere.endings["refused"]:
         text = f"{_were(refused, 'request')} refused in the last {SHORT_S} s"
         text += f" ({_codes(everywhere, 'refused')}), while {everywhere.endings['completed']:,}"
-        text += f" completed and {sum(n.requests for n in fleet.gateways.values()):,} are open"
+        still_open = sum(node.as_gateway.requests for node in fleet.gateways.values())
+        text += f" completed and {still_open:,} are open"
         yield Problem("requests_refused", text + _fullest(reports))
     for generation, among in _by_generation(fleet):
         own = [each for each in reports if generation in (0, each[0].id.generation)]
@@ -114,7 +115,9 @@ def _costlier_neighbour(review: Review, generation: int) -> str:
 
 
 def _can_use(gateway: Node, ring: LiveRing) -> bool:
-    return not gateway.unready.get(ring.id.generation) and not gateway.failed_dial(ring.ring.head)
+    return not gateway.as_gateway.unready.get(ring.id.generation) and not gateway.failed_dial(
+        ring.ring.head
+    )
 
 
 def _fullest(reports: list[tuple[LiveRing, RingReport]]) -> str:
@@ -174,4 +177,4 @@ def _by_generation(fleet: Fleet) -> list[tuple[int, list[Traffic]]]:
 
 
 def _reports(fleet: Fleet) -> Iterator[Traffic]:
-    return (each for gateway in fleet.gateways.values() for each in gateway.traffic)
+    return (each for gateway in fleet.gateways.values() for each in gateway.as_gateway.traffic)
