@@ -8,7 +8,6 @@ import logging
 import math
 from collections import deque
 from collections.abc import Callable, Collection, Mapping
-from contextlib import suppress
 from typing import NoReturn, TypeVar
 
 import msgspec
@@ -21,6 +20,7 @@ from ringserve.protocol.control import SILENT_S, Bind
 from ringserve.protocol.link import Link
 from ringserve.protocol.operator import Problem
 from ringserve.system import clock
+from ringserve.system.waits import wait_at_most
 
 MAX_WAITING = 65_536
 """Past this the oldest questions are dropped. A gateway asks again until its request's deadline."""
@@ -85,9 +85,7 @@ class KeyService:
                 elif self._waiting and self._facts().is_sure:
                     await self._answer()
                 else:
-                    with suppress(TimeoutError):
-                        async with asyncio.timeout(LOOK_S):
-                            await self._news.wait()
+                    await wait_at_most(LOOK_S, self._news)
                     continue
                 self._error = ""
             except StoreError as error:

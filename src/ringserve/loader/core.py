@@ -148,7 +148,7 @@ class Loader:
         """That of the last confirmed commit in which the loader was `sure`."""
         self._name = name
         self.has_log = inherited is not None
-        self._signer = signer
+        self.signer = signer
         self._confirmed_term = 0
         self._unix_offset = unix_time - now
         self._journal = Journal(state, next_term(state.term, chance), unix_time)
@@ -255,14 +255,10 @@ class Loader:
         self._requests[link] = _Request(request, now, self._review.new_deadlines())
         self._news = True
 
-    @property
-    def signer(self) -> Signer:
-        return self._signer
-
     def sign_with(self, signer: Signer) -> None:
         """After a rotation, every node gets its assignment again under the new keys."""
-        if signer is not self._signer:
-            self._signer, self.mark = signer, None
+        if signer is not self.signer:
+            self.signer, self.mark = signer, None
             self._assigner, self._news = Assigner(), True
             self.sharing.signer = signer
 
@@ -294,7 +290,7 @@ class Loader:
             self.runs_known_at = self.unix_time(self._beat_at) if is_acting else 0
             if self.sure:
                 is_same = self.mark and (self.mark.term, self.mark.index) == (self.term, head)
-                mark = self.mark if is_same else self._signer.mark(Mark(self.term, head))
+                mark = self.mark if is_same else self.signer.mark(Mark(self.term, head))
                 self.mark = mark
         for link, message in self._review.messages:
             if isinstance(message, control.Current):
@@ -399,7 +395,7 @@ class Loader:
         earlier = self.fleet.nodes[node.role].get(node.hello.name)
         if earlier is not node and self.objection(now, node.hello):
             return self._close(now, node.link)
-        signer = self._signer.believing_since(journal.state.heard_under.get(key, ()))
+        signer = self.signer.believing_since(journal.state.heard_under.get(key, ()))
         # Safeguard: only signed news is merged
         known = join.known and signer.believed(join.known)
         if join.mark and signer.has_signed(join.mark):
@@ -407,7 +403,7 @@ class Loader:
         if join.known and known:
             # An assignment's term was confirmed, but its sequence may not have been.
             self.marks.check(Mark(known.term, 0), str(node))
-            is_current = signer is self._signer or self._signer.believed(join.known) == known
+            is_current = signer is self.signer or self.signer.believed(join.known) == known
             news = known if is_current else marks.only_retiring(known)
             # Safeguard: a node's tombstones are merged
             marks.merge(journal, news)
@@ -530,10 +526,10 @@ class Loader:
         standbys.dismiss_unplanned(review)
         recovery.renumber_moves(review)
         runs.follow_rings(self._journal, self.fleet)
-        marks.end_earlier_keys(self._journal, self.fleet, self._signer)
+        marks.end_earlier_keys(self._journal, self.fleet, self.signer)
         # A node that proves to have its assignment already will bring no news of that.
         self._news |= bool(self._journal.unassigned) or not all(n.sent for n in self.fleet.joined())
-        review.messages[:0] = self.sharing.due(review) + self._assigner.due(review, self._signer)
+        review.messages[:0] = self.sharing.due(review) + self._assigner.due(review, self.signer)
         self._recovering = moves.recovering(review)
         self._awaited = moves.awaited(review, self._recovering)
 
@@ -588,7 +584,7 @@ class Loader:
             if node.asked_at is not None or node.told_retired != retired:
                 news = retired if node.told_retired != retired else ()
                 node.told_retired, node.asked_at = retired, None
-                self._review.messages.append((node.link, control.Hold(self._signer.notices(news))))
+                self._review.messages.append((node.link, control.Hold(self.signer.notices(news))))
 
     def _answer(self, link: int, request: _Request) -> None:
         sequence = self.state.sequence

@@ -14,10 +14,9 @@ from ringserve.usage.view import Append, Appended, News, Word
 
 
 def journaled(state: State) -> Journaled:
-    recovered = state.recoveries[-1].at if state.recoveries else 0
     named = [("agent", name) for each in state.recoveries[-1:] for name in each.agents]
     named += (("gateway", name) for each in state.recoveries[-1:] for name in each.gateways)
-    return Journaled(dict(state.runs), runs.generations(state), recovered, tuple(named))
+    return Journaled(dict(state.runs), runs.generations(state), state.recovered_at, tuple(named))
 
 
 class Answers:

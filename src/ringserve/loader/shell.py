@@ -5,11 +5,11 @@ import itertools
 import logging
 import socket
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, NoReturn, Protocol, TypeVar
+from typing import Any, NoReturn, Protocol
 
 import msgspec
 
@@ -44,6 +44,7 @@ from ringserve.protocol.waiting_room import WaitingRoom
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import FileGoneError
+from ringserve.system.waits import until_one_ends
 from ringserve.system.worker import Worker
 from ringserve.usage.process import LedgerProcess
 from ringserve.weights.courier import Courier
@@ -63,7 +64,6 @@ FROM_NODE: dict[str, msgspec.msgpack.Decoder[Any]] = {
 }
 FROM_OPERATOR = msgspec.msgpack.Decoder(OperatorToLoader | Backup)
 
-T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
@@ -105,7 +105,7 @@ class Leadership:
     async def run(self) -> NoReturn:
         keys = [self._keys.run()] if self._keys else []
         try:
-            await _until_one_ends(self._commit(), self._tick(), self._brief_store(), *keys)
+            await until_one_ends(self._commit(), self._tick(), self._brief_store(), *keys)
         finally:
             for link in self._links.values():
                 link.abort()
@@ -251,7 +251,7 @@ class LoaderNode:
         )
         jobs = links, self._stand(), self._follow_rotations(), self._courier.run()
         ledger = self._ledger.run(self._store.copy_location)
-        await _until_one_ends(*jobs, self._store.run(), self._keys.run(), ledger, stop.wait())
+        await until_one_ends(*jobs, self._store.run(), self._keys.run(), ledger, stop.wait())
 
     def _supply(self, caller: socket.socket) -> None:
         # A node keeps its link, so one that was taken too early would hear "no" until it gave up.
@@ -324,8 +324,8 @@ class LoaderNode:
                 with suppress(StoreError):
                     await replay.advance()
                 unloads = hand_over(self._identity, self._state_dir, self._files)
-                await _until_one_ends(store.stand(self._explain), replay.follow(), unloads)
-                writer = await _until_one_ends(store.start(), self._await_holders())
+                await until_one_ends(store.stand(self._explain), replay.follow(), unloads)
+                writer = await until_one_ends(store.start(), self._await_holders())
                 await self._upgrade.convert(writer, self._explain)
                 writer.needs_node = True
                 await replay.advance()
@@ -383,7 +383,7 @@ class LoaderNode:
         self._explain(f"leads, in term {core.term}")
         try:
             jobs = self._upgrade.lead(core, keys, writer), leadership.run()
-            await _until_one_ends(*jobs, writer.ended(), self._offer_when_alone(core))
+            await until_one_ends(*jobs, writer.ended(), self._offer_when_alone(core))
         except asyncio.CancelledError:
             self._explain("is stopping")
             raise
@@ -402,19 +402,6 @@ class LoaderNode:
                 if offered:
                     log.warning("this loader hears no node, so a standby may take the lead")
                 self._store.offer(is_offered=offered)
-
-
-async def _until_one_ends(*jobs: Coroutine[Any, Any, T]) -> T:
-    """Unlike a task group, this raises the first error as itself."""
-    tasks = [asyncio.create_task(job) for job in jobs]
-    try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.wait(tasks)
-    results = [task.result() for task in done]
-    return results[0]
 
 
 def _source(link: Link) -> str:

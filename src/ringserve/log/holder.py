@@ -6,7 +6,6 @@ Only a node that has been chosen loads SQLite, which the stages that an agent fo
 import asyncio
 import logging
 import shutil
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn
@@ -20,6 +19,7 @@ from ringserve.protocol.link import Link
 from ringserve.protocol.redial import stay_with_loader
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import make_folder
+from ringserve.system.waits import wait_at_most
 from ringserve.system.worker import Worker
 
 if TYPE_CHECKING:
@@ -64,8 +64,7 @@ class Holder:
         if self._link and self._holds:
             self._may_leave.clear()
             self._link.send(Leaving())
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._may_leave.wait(), HAND_OVER_S)
+            await wait_at_most(HAND_OVER_S, self._may_leave)
 
     async def _converse(self, link: Link) -> None:
         link.send(self._machine)

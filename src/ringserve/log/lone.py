@@ -32,6 +32,7 @@ from ringserve.protocol.link import Link
 from ringserve.protocol.operator import Problem
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
+from ringserve.system.waits import until_one_ends
 from ringserve.system.worker import Worker
 
 TICK_S = 0.05
@@ -64,13 +65,7 @@ class LoneStore(Store):
 
     async def run(self) -> NoReturn:
         jobs = self._tick(), self._serve_own_disk(), self._follow_rotations(), self._inspect()
-        tasks = [asyncio.create_task(job) for job in (*jobs, self._raise_bug())]
-        try:
-            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            done.pop().result()
-        finally:
-            for task in tasks:
-                task.cancel()
+        await until_one_ends(*jobs, self._raise_bug())
 
     async def stand(self, explain: Callable[[str], None]) -> None:
         """Whoever has the file open holds its lock, so no other loader can be leading."""

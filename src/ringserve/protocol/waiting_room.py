@@ -5,9 +5,9 @@ the lead, and each node makes one, however long that takes.
 """
 
 import asyncio
-from contextlib import suppress
 
 from ringserve.protocol.handshake import HANDSHAKE_S, Hello
+from ringserve.system.waits import wait_at_most
 
 WAIT_S = HANDSHAKE_S / 3
 """After each such wait the node is told why, so that it does not give up."""
@@ -24,7 +24,5 @@ class WaitingRoom:
         """Return whether to go on holding. An operator is told at once why nobody leads."""
         if peer.role == "operator":
             return False
-        with suppress(TimeoutError):
-            async with asyncio.timeout(WAIT_S):
-                await self._leads.wait()
+        await wait_at_most(WAIT_S, self._leads)
         return not self._leads.is_set()

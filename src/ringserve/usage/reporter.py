@@ -34,6 +34,7 @@ from ringserve.protocol.usage import (
     Trouble,
 )
 from ringserve.system import clock
+from ringserve.system.waits import wait_at_most
 from ringserve.system.worker import Worker
 from ringserve.usage.log import Disk
 from ringserve.usage.record import Label
@@ -173,9 +174,7 @@ class Reporter:
             tasks.create_task(self._watch_disk())
             while True:
                 await self._round()
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(ROUND_S):
-                        await self._hurry.wait()
+                await wait_at_most(ROUND_S, self._hurry)
                 self._hurry.clear()
 
     async def flush(self) -> None:

@@ -12,7 +12,6 @@ import math
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import NoReturn, TypeVar
@@ -27,6 +26,7 @@ from ringserve.protocol.operator import Problem
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import StoreError
+from ringserve.system.waits import wait_at_most
 from ringserve.usage import gaps
 from ringserve.usage.booking import Arrival
 from ringserve.usage.cache import Cache
@@ -552,7 +552,5 @@ class LedgerService:
 
 
 async def _until(event: asyncio.Event, seconds: float) -> None:
-    with suppress(TimeoutError):
-        async with asyncio.timeout(seconds):
-            await event.wait()
+    await wait_at_most(seconds, event)
     event.clear()

@@ -156,12 +156,15 @@ def read_repeats(
 
 @contextmanager
 def transaction(db: Database) -> Iterator[Head]:
-    with naming_damage(), db.transaction():
-        if not db.has_table("usage_ledger"):
-            _create(db)
-        db.execute(f"PRAGMA cache_size = -{CACHE_KIB}")
-        [row] = db.execute("SELECT * FROM usage_ledger")
-        yield Head(*row)
+    try:
+        with db.transaction():
+            if not db.has_table("usage_ledger"):
+                _create(db)
+            db.execute(f"PRAGMA cache_size = -{CACHE_KIB}")
+            [row] = db.execute("SELECT * FROM usage_ledger")
+            yield Head(*row)
+    except UNREADABLE as error:
+        raise DamageError(f"the ledger has a damaged row ({error!r})") from error
 
 
 def update(db: Database, **changes: float) -> None:
@@ -174,14 +177,6 @@ def update(db: Database, **changes: float) -> None:
 def promise(db: Database) -> None:
     """Note that this transaction closes a period or accepts a gap. See `history.has_promise`."""
     db.execute("INSERT INTO usage_changes VALUES (NULL, 0)")
-
-
-@contextmanager
-def naming_damage() -> Iterator[None]:
-    try:
-        yield
-    except UNREADABLE as error:
-        raise DamageError(f"the ledger has a damaged row ({error!r})") from error
 
 
 def _create(db: Database) -> None:

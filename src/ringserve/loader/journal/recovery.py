@@ -295,7 +295,7 @@ def renumber_moves(review: Review) -> None:
     Call it last before assignments are made, so that no node hears of the doubtful number.
     """
     state = review.state
-    recovered_at = int(state.recoveries[-1].at) if state.recoveries else 0
+    recovered_at = int(state.recovered_at)
     for ring in list(state.rings()):
         is_older = ring.id.generation <= recovered_at
         if (move := ring.move) and is_older and ring.id.placement < recovered_at:

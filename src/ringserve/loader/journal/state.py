@@ -36,8 +36,8 @@ class State(Struct):
     halted: str = ""
     """Why the loader commands nothing until an operator runs `recover`, or empty."""
     recoveries: tuple[records.Recovery, ...] = ()
-    keys_waived: bool = False
     """Oldest first."""
+    keys_waived: bool = False
     term_ends: dict[int, int] = {}
     """The index of the log's last record in each term after `forgiven_term`, oldest first."""
     forgiven_term: int = 0

@@ -37,6 +37,7 @@ from ringserve.protocol.operator import Problem
 from ringserve.protocol.position import Position
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
+from ringserve.system.waits import wait_at_most
 from ringserve.system.worker import Worker
 
 OLD_STORE = "patroni"
@@ -276,9 +277,7 @@ class EtcdStore(Store):
                 writer.free_bytes = self._free_bytes
                 is_full = head.tail_bytes > tail.MAX_TAIL_BYTES
                 writer.full = "etcd's tail is full, until a second loader syncs it" * is_full
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(BEAT_S):
-                        await news.wait()
+                await wait_at_most(BEAT_S, news)
         except StoreError as error:
             writer.end(error)
         except Exception:  # Or this loader would go on as a leader that never commits.

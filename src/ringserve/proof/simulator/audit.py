@@ -49,7 +49,7 @@ class AuditedLoader(Loader):
         sequence, had_records = self.state.sequence, bool(self._journal.unassigned)
         super()._act()
         if (had_records or self.state.sequence != sequence) and not self._is_saving_a_change:
-            assignments = Assignments(self.state, self.term, self._signer.signers)
+            assignments = Assignments(self.state, self.term, self.signer.signers)
             for node in self.fleet.joined():
                 due = assignments.of(node.role, node.name)
                 assert not differs(node.sent, due), f"{node} was not sent its new assignment"
