@@ -61,7 +61,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--model", default="HuggingFaceTB/SmolLM2-135M-Instruct")
     parser.add_argument("--precision", default="auto")
-    parser.add_argument("--build", choices=kernel.BUILDS, default=kernel.BUILDS[-1])
+    parser.add_argument(
+        "--build", choices=kernel.BUILDS, default=kernel.kernel.__name__.split(".")[-1]
+    )
     parser.add_argument("--repeats", type=int, default=5)
     args = parser.parse_args()
     native_engine.kernel = importlib.import_module(f"{kernel.__package__}.{args.build}")

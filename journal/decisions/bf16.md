@@ -25,7 +25,7 @@ the split cannot matter. Matrices in F16, F32 or FP8 keep float32 inputs. Float3
 
 One source serves both precisions: a word holds one number or two. It is built four times, since the compiler's function clones cannot
 differ in vector width or use the instruction. All four builds ran on an EPYC of model 17 (Zen 4), and the AVX2 build also on model 1 (Zen 3).
-No Intel or Arm processor has run them. AMX adds in another order, so it would be a third arithmetic. It was not built, since no processor with it was at hand.
+A Xeon of model 207 (Emerald Rapids) has run all four too, and no Arm processor has. AMX adds in another order, so it would be a third arithmetic. It was not built, since no processor with it was at hand.
 
 ## Quality
 
@@ -66,6 +66,20 @@ One stream is bound by memory. The next table separates the instruction from the
 | AVX-512 alone, in BF16 | 30.8 | 3.2 | 24.6 |
 | AVX2, in BF16 | 41.1 | 5.5 | 44.4 |
 | AVX2, in float32 | 40.2 | 7.6 | 41.3 |
+
+## The instruction loses on Intel
+
+We had assumed that the build with `VDPBF16PS` is the fastest wherever it runs. On a Xeon of model 207, whose virtual machine hides AMX, it is the slower one.
+These are one thread's CPU times in ms, for all of SmolLM2-135M in BF16, in three alternating runs on a busy machine (`bench/real_model/steps.py`).
+
+| A token of | With the instruction | With two `fmaf` | Gain |
+|---|---|---|---|
+| 1 stream | 33.5, 37.5, 29.1 | 29.4, 30.8, 29.2 | Within the noise |
+| 16 streams | 76.5, 78.0, 72.9 | 58.1, 59.8, 59.6 | 1.3 |
+| 64 streams | 267, 272, 262 | 196, 217, 197 | 1.3 |
+| ... its products alone | 167, 170, 167 | 115, 117, 117 | 1.4 |
+
+So Intel processors now take the plain AVX-512 build. All builds give the same bits, so no generation changes. Its products reach 116 GFLOP/s there.
 
 ## The race
 

@@ -197,16 +197,18 @@ static PyObject *narrow_all(PyObject *module, PyObject *arguments) {
 }
 
 static int add_constants(PyObject *module) {
-    int BUILDS = 1;
+    int BUILDS = 1, FASTEST = 1;
 #ifdef __x86_64__
     if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"))
         BUILDS = 2;
     if (BUILDS == 2 && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq")
         && __builtin_cpu_supports("avx512vl"))
         BUILDS = __builtin_cpu_supports("avx512bf16") ? 4 : 3;
+    /* Intel's BF16 instruction is slower than the two multiplications that it stands for. */
+    FASTEST = BUILDS - (BUILDS == 4 && __builtin_cpu_is("intel"));
 #endif
     return PyModule_AddIntMacro(module, VERSION) | PyModule_AddIntMacro(module, DAMAGED_WEIGHTS)
-           | PyModule_AddIntMacro(module, BUILDS);
+           | PyModule_AddIntMacro(module, BUILDS) | PyModule_AddIntMacro(module, FASTEST);
 }
 
 static PyMethodDef methods[] = {METHOD(take),       METHOD(work),      METHOD(sum_parts),

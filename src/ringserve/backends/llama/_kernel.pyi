@@ -10,6 +10,8 @@ VERSION: int
 DAMAGED_WEIGHTS: int
 BUILDS: int
 """How many of the builds this processor runs, counted from the plainest."""
+FASTEST: int
+"""Which of them is the fastest here, counted from 1."""
 
 def take(model: _Words, table: Table, /) -> tuple[int, int]:
     """Check and copy what `work` needs of a table. Return how many runs of each kind it has."""

@@ -10,4 +10,4 @@ BUILDS = ("_kernel", "_kernel_avx2", "_kernel_avx512", "_kernel_avx512_bf16")[: 
 if TYPE_CHECKING:
     kernel = _kernel
 else:
-    kernel = importlib.import_module(f"{__package__}.{BUILDS[-1]}")
+    kernel = importlib.import_module(f"{__package__}.{BUILDS[_kernel.FASTEST - 1]}")
