@@ -25,13 +25,12 @@ from bench.fleet import records
 from bench.fleet.records import Check, Second, Sent
 from ringserve.backends.reference import Reference
 from ringserve.cli import bench_options
-from ringserve.gateway.api.streams import parse_event_id
 from ringserve.head.schedule.mixes import MIXES
 from ringserve.proof import client
 from ringserve.proof.bench import traffic, verify
 from ringserve.proof.bench.meter import MachineMeter
-from ringserve.proof.bench.player import PATIENCE_S, TICK_S, summarize
-from ringserve.proof.bench.resuming import ResumingClient
+from ringserve.proof.bench.player import PATIENCE_S, RETRY_S, TICK_S, summarize
+from ringserve.proof.bench.resuming import ResumingClient, Stream
 from ringserve.proof.bench.score import miss
 from ringserve.proof.bench.target import served_model
 from ringserve.proof.history import now
@@ -51,6 +50,8 @@ class Load(msgspec.Struct):
 
     sessions: int | None = None
     rate: float | None = None
+    retries: int = 0
+    """How often a refused turn is sent again, after its `Retry-After`. Each try is a request."""
 
 
 class Player:
@@ -75,7 +76,7 @@ class Player:
         self.began_at = now()
         self.token_cost_s = FIRST_TOKEN_COST_S
         self.rate = 0.0
-        self.later_turns = 0
+        self.later_turns = self.retries = 0
 
     def write(self, name, *entries):
         self.files[name].write(msgspec.json.Encoder().encode_lines(entries))
@@ -95,7 +96,7 @@ class Player:
             self.rate = load.sessions / self.parts / self.token_cost_s
         elif load.rate is not None:
             self.rate = load.rate / self.parts
-        self.counts["rate"].value = self.rate
+        self.counts["rate"].value, self.retries = self.rate, load.retries
 
     async def watch(self):
         while not is_orphan():
@@ -122,7 +123,7 @@ class Player:
                     conversations.create_task(self.converse(conversation, due))
 
     async def converse(self, conversation, due):
-        """A refused turn does not end its conversation: refusing must not lighten the load."""
+        """Refusing must not lighten the load, so only a client that has retried gives up."""
         args, counts = self.args, self.counts
         messages = [{"role": "system", "content": conversation.system}]
         tenant = conversation.topic % len(args.api_key)
@@ -137,25 +138,32 @@ class Player:
                     return
                 messages.append({"role": "user", "content": turn.user})
                 body = traffic.request_body(args.model, messages, turn.answer_tokens)
-                call = client.Call(client.Request("", body, api_key=args.api_key[tenant]))
-                counts["open"].value += 1
-                try:
-                    await self.client.run(call)
-                finally:
-                    counts["open"].value -= 1
-                    self.book(call, turn, due, tenant, previous_tokens)
-                    answers.append(exchange := condensed(call.ended.result()))
+                for retry in itertools.count():
+                    call = Stream(client.Request("", body, api_key=args.api_key[tenant]))
+                    counts["open"].value += 1
+                    try:
+                        await self.client.run(call)
+                    finally:
+                        counts["open"].value -= 1
+                        self.book(call, retry, turn, due, tenant, previous_tokens)
+                        answers.append(exchange := condensed(call.ended.result()))
+                    if exchange.text or retry >= self.retries:
+                        break
+                    due = now() + float(call.headers.get(b"retry-after", RETRY_S))
+                    await asyncio.sleep(due - now())
+                if retry and not exchange.text:
+                    return
                 messages.append({"role": "assistant", "content": exchange.text})
                 previous_tokens = exchange.tokens[0] if exchange.tokens else 0
         finally:
             # A conversation's turns stay together, so that the reference reads its history once.
             self.write("answers", *(each for each in answers if each.status == 200))
 
-    def book(self, call, *asked):
+    def book(self, call, retry, *asked):
         request, _ = summarize(call.ended.result(), 0, *asked)
-        ring = parse_event_id(call.last_event_id.encode()).ring if call.last_event_id else 0
-        request.resumes, request.completion = call.resumes, None  # Ids would swell a pack.
-        self.write("requests", Sent(*msgspec.structs.astuple(request), call.request.gateway, ring))
+        request.resumes, request.moved_at = call.resumes, call.moved_at
+        fields = msgspec.structs.astuple(request)
+        self.write("requests", Sent(*fields, call.request.gateway, retry=retry))
         self.counts["ended"].value += 1
         self.counts["good"].value += not miss(request)
         self.counts["failed"].value += bool(request.error)
@@ -317,7 +325,7 @@ def play(args):
 
 def set_load(args):
     draft = args.folder / "load.new"
-    draft.write_bytes(msgspec.json.encode(Load(args.sessions, args.rate)))
+    draft.write_bytes(msgspec.json.encode(Load(args.sessions, args.rate, args.retries)))
     draft.replace(args.folder / "load.json")
 
 
@@ -335,6 +343,7 @@ def main():
         command.add_argument("folder", type=Path, help="where this machine's records are")
         command.set_defaults(run=run)
     for command in (playing, setting):
+        command.add_argument("--retries", type=int, default=0, help="of a refused turn")
         load = command.add_mutually_exclusive_group(required=True)
         load.add_argument("--sessions", type=int, help="steer the rate to keep this many open")
         load.add_argument("--rate", type=float, help="output tokens a second; 0 ends the load")

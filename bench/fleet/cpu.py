@@ -13,15 +13,27 @@ import psutil
 TOO_MUCH_STOLEN = 0.05
 
 
+def _totals() -> dict[str, float]:
+    cpu, net, disk = psutil.cpu_times(), psutil.net_io_counters(pernic=True), psutil.disk_io_counters()
+    return {
+        "busy": cpu.user + cpu.nice + cpu.system + cpu.irq + cpu.softirq,
+        "stolen": cpu.steal / psutil.cpu_count(),
+        "iowait": cpu.iowait,
+        "disk_mb": (disk.read_bytes + disk.write_bytes) / 1e6,
+        "sent_mb": max(each.bytes_sent for name, each in net.items() if name != "lo") / 1e6,
+    }
+
+
 class Meter:
     """Samples one machine. A process counts for the role of the node that it descends from."""
 
     def __init__(self, machine: str, kind: str, roles: dict[int, str]) -> None:
         self._labels = {"machine": machine, "kind": kind, "cores": psutil.cpu_count()}
         self._roles = roles
-        self._at, self._times, self._used = time.time(), psutil.cpu_times(), self._read()
+        self._at, self._totals, self._threads = time.time(), _totals(), self._read()
 
-    def _read(self) -> dict[tuple[str, int], float]:
+    def _read(self) -> dict[tuple[str, int, str], tuple[float, float]]:
+        """How long each thread has run, and has waited for a core, by role, process and thread."""
         children = defaultdict(list)
         for process in psutil.process_iter(["ppid"]):
             children[process.info["ppid"]].append(process.pid)
@@ -29,33 +41,39 @@ class Meter:
         used = {}
         for role, pid in family:
             family += [(role, child) for child in children[pid]]
-            with suppress(psutil.Error):
-                process = psutil.Process(pid)
-                match " ".join(process.cmdline()).split():
-                    case "ringserve", "stage" | "weights" | "ledger" as helper, *_:
+            with suppress(psutil.Error, OSError):
+                match " ".join(psutil.Process(pid).cmdline()).split():
+                    case "ringserve", helper, *_:
                         role = helper
-                used[role, pid] = sum(process.cpu_times()[:2])
+                for thread in Path(f"/proc/{pid}/task").iterdir():
+                    ran_ns, waited_ns, _ = map(int, (thread / "schedstat").read_text().split())
+                    used[role, pid, thread.name] = ran_ns / 1e9, waited_ns / 1e9
         return used
 
     def sample(self) -> dict:
-        """Mean cores since the last sample. `other` is the kernel's work and other programs'."""
-        at, times, used = time.time(), psutil.cpu_times(), self._read()
-        spent = times._make(
-            (b - a) / (at - self._at) for a, b in zip(self._times, times, strict=True)
+        """Means since the last sample. The role `other` is the kernel's and other programs'."""
+        at, totals, threads = time.time(), _totals(), self._read()
+        span_s = at - self._at
+        means = {name: (total - self._totals[name]) / span_s for name, total in totals.items()}
+        roles, waiting, busiest = Counter(), Counter(), Counter()
+        for key, (ran_s, waited_s) in threads.items():
+            role, (had_run_s, had_waited_s) = key[0], self._threads.get(key, (0, 0))
+            roles[role] += (ran_s - had_run_s) / span_s
+            waiting[role] += (waited_s - had_waited_s) / span_s
+            busiest[role] = max(busiest[role], (ran_s - had_run_s) / span_s)
+        roles["other"] = means["busy"] - roles.total()
+        self._at, self._totals, self._threads = at, totals, threads
+        return (
+            self._labels
+            | _rounded(means)
+            | {"at": round(at, 1), "free_gib": round(psutil.virtual_memory().available / 2**30, 1)}
+            | {"roles": _rounded(roles), "waiting": _rounded(waiting), "busiest": _rounded(busiest)}
+            | {"processes": Counter(role for role, _ in {key[:2] for key in threads})}
         )
-        busy = spent.user + spent.nice + spent.system + spent.irq + spent.softirq
-        roles = Counter()
-        for key, seconds in used.items():
-            roles[key[0]] += (seconds - self._used.get(key, 0)) / (at - self._at)
-        roles["other"] = busy - roles.total()
-        self._at, self._times, self._used = at, times, used
-        return self._labels | {
-            "at": round(at, 1),
-            "busy": round(busy, 3),
-            "stolen": round(spent.steal / psutil.cpu_count(), 4),
-            "free_gib": round(psutil.virtual_memory().available / 2**30, 1),
-            "roles": {role: round(cores, 3) for role, cores in roles.items()},
-        }
+
+
+def _rounded(values: dict[str, float]) -> dict[str, float]:
+    return {name: round(value, 3) for name, value in values.items()}
 
 
 def describe(machines: list[list[dict]]) -> str:
@@ -70,9 +88,13 @@ def describe(machines: list[list[dict]]) -> str:
         f"{len(machines)} x {machines[0][0]['cores']} cores: busy {spread(busy)}",
         f"stolen {spread(stolen, '.1%')} ({sum(s > TOO_MUCH_STOLEN for s in stolen)} over 5%)",
     ]
+    for name in ("iowait", "disk_mb", "sent_mb"):
+        words.append(f"{name} {spread([mean(s[name] for s in each) for each in machines])}")
     for role in sorted({role for each in machines for sample in each for role in sample["roles"]}):
         cores = [mean(sample["roles"].get(role, 0) for sample in each) for each in machines]
-        words.append(f"{role} {spread(cores)}")
+        waits = [mean(sample["waiting"].get(role, 0) for sample in each) for each in machines]
+        if max(cores) >= 0.01:
+            words.append(f"{role} {spread(cores)} (waits {spread(waits)})")
     return ", ".join(words)
 
 

@@ -32,6 +32,7 @@ class Layout(msgspec.Struct):
     control: list[str]
     source: str
     rings: list[str]
+    """Each ring's machines, with commas between them. They share its hosts evenly, in order."""
     spares: list[str]
     gateways: list[str]
     clients: list[str]
@@ -43,10 +44,18 @@ class Layout(msgspec.Struct):
     def read(kit: Path) -> "Layout":
         return msgspec.json.decode((kit / "layout.json").read_bytes(), type=Layout)
 
+    def hosts(self) -> dict[str, str]:
+        """The machine of each host."""
+        groups = {f"r{n}": each.split(",") for n, each in enumerate(self.rings)}
+        groups |= {f"s{n}": [each] for n, each in enumerate(self.spares)}
+        return {
+            host: machines[index * len(machines) // HOSTS_PER_RING]
+            for group, machines in groups.items()
+            for index, host in enumerate(_hosts(group))
+        }
+
     def agents(self, machine: str) -> list[str]:
-        groups = [f"r{n}" for n, each in enumerate(self.rings) if each == machine]
-        groups += [f"s{n}" for n, each in enumerate(self.spares) if each == machine]
-        return [host for group in groups for host in _hosts(group)]
+        return [host for host, each in self.hosts().items() if each == machine]
 
     def gateway_ports(self) -> range:
         return range(FIRST_GATEWAY_PORT, FIRST_GATEWAY_PORT + self.gateways_per_machine)
@@ -71,7 +80,7 @@ def main() -> None:
     add("kit", type=Path, help="a new folder")
     add("--control", nargs=3, required=True, help="a loader and a store each; the first leads both")
     add("--source", required=True, help="it has the weights, and runs operate.py")
-    add("--rings", nargs="+", required=True, help="one ring for each time that a machine is named")
+    add("--rings", nargs="+", required=True, help="for each ring, MACHINE or M1,M2,...")
     add("--spares", nargs="*", default=[], help="six standbys each")
     add("--gateways", nargs="+", required=True)
     add("--clients", nargs="+", required=True)

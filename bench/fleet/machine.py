@@ -16,7 +16,7 @@ import psutil
 
 from bench.fleet.cpu import Meter
 from bench.fleet.layout import FIRST_AGENT_PORT, LAYERS, LOADER_PORT, WEIGHTS, Layout
-from ringserve.loader import store
+from ringserve.log import store
 from ringserve.log.etcd import folders
 from ringserve.protocol.cluster import SETTINGS_FILE
 from ringserve.system.errors import RingserveError
@@ -24,7 +24,7 @@ from ringserve.system.linux import adopt_orphans
 
 RINGSERVE = (sys.executable, "-P", "-m", "ringserve")
 CLIENTS = (sys.executable, "-m", "bench.fleet.clients")
-SAMPLE_S = 5
+SAMPLE_S = 2
 
 
 def retry(attempt: Callable[[], object]) -> None:
@@ -48,11 +48,12 @@ class Machine:
     def start(self) -> list[str]:
         """Return the machine's own roles."""
         layout = self._layout
+        kind = "ring" if self._name in layout.rings else "part-of-ring"
         parts = {
             "control": (layout.control, self._control),
             "source": ([layout.source], self._source),
-            "ring" if self._name in layout.rings else "spare": (
-                layout.rings + layout.spares,
+            "spare" if self._name in layout.spares else kind: (
+                layout.hosts().values(),
                 self._agents,
             ),
             "gateway": (layout.gateways, self._gateways),
@@ -67,6 +68,7 @@ class Machine:
         with (self._args.logs / f"{role}-{name}.log").open("ab") as log:
             process = subprocess.Popen([*map(str, argv)], stdout=log, stderr=log)
         self.roles[process.pid] = role
+        (self._state / f"{name}.pid").write_text(str(process.pid))
 
     def _node(self, role: str, name: str, port: int, *options: object) -> None:
         listen = self._args.listen or self._name

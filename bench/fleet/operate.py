@@ -10,14 +10,23 @@ import subprocess
 import sys
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 from bench.fleet.layout import MODEL, WEIGHTS, Layout
 from ringserve.proof.plans import write_plan
 
 TESSALY = {"batch_ms": 1, "row_us": 5, "load_s": 10, "device_gb": 73}
-STATUS_EVERY_S = 5
+STATUS_EVERY_S = 4
+SCENES = "first", "steady", "loss", "overload", "reload", "faults", "rollback", "usage"
+
+
+def _busy_shares(stages: list[dict]) -> dict[str, list[float]]:
+    """The share of time in which each stage computes, by generation and ring."""
+    shares = defaultdict(list)
+    for stage in stages:
+        shares[f"{stage['generation']} {stage['ring']}"].append(round(stage["busy"], 2))
+    return shares
 
 
 class Operator:
@@ -53,6 +62,8 @@ class Operator:
             at = time.time()
             status = self._ask("status")
             took_s = time.time() - at
+            status["stages"] = _busy_shares(status.get("stages", []))
+            status["nodes"] = [node for node in status.get("nodes", []) if not node["connected"]]
             with gzip.open(self._args.logs / "status.jsonl.gz", "at") as file:
                 print(json.dumps({"asked_at": at, "took_s": took_s} | status), file=file)
             loads = status.get("loads", [])
@@ -65,8 +76,7 @@ class Operator:
 
     def _await_nodes(self) -> None:
         layout = self._layout
-        hosts = sum(len(layout.agents(machine)) for machine in {*layout.rings, *layout.spares})
-        wanted = hosts + len(layout.urls()) + 1
+        wanted = len(layout.hosts()) + len(layout.urls()) + 1
         while (joined := len(self._ask("status").get("nodes", []))) < wanted:
             print(f"{joined} of {wanted} nodes have joined", flush=True)
             time.sleep(2)
@@ -87,7 +97,7 @@ class Operator:
             command = ["rollback"]
         elif args.scene == "usage":
             command = ["usage", "--by", "generation"]
-        elif args.scene != "steady":
+        elif args.weights:
             command = ["load", *self._plan()]
         time.sleep(max(0, args.at - time.time()))
         scene["start"] = time.time()
@@ -106,13 +116,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("kit", type=Path, help="the folder that layout.py wrote")
-    add("scene", choices=("first", "steady", "reload", "faults", "rollback", "usage"))
+    add("scene", choices=SCENES)
     add("--weights", choices=WEIGHTS, help="what is loaded")
     add("--state", type=Path, required=True, help="as for machine.py")
     add("--logs", type=Path, required=True, help="as for machine.py")
     add("--at", type=float, default=0, help="the Unix time at which to begin")
     add("--struck", type=float, help="the Unix time at which you will have machines lost")
-    add("--seconds", type=float, default=120, help="the length of a steady scene")
+    add("--seconds", type=float, default=120, help="the length of a scene with no command")
     add("--dead-rings", type=int, default=0, help="as in a plan")
     add("--rings-at-a-time", type=int, default=0, help="as in a plan")
     args = parser.parse_args()
@@ -125,7 +135,7 @@ def main() -> None:
         scene = operator.play()
     finally:
         ended.set()
-    if args.scene not in ("first", "usage"):
+    if args.scene != "usage":
         with (args.logs / "events.jsonl").open("a") as events:
             print(json.dumps(scene), file=events)
     print(json.dumps(scene))

@@ -11,12 +11,13 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import xxhash
 
 from ringserve.proof.bench.record import Request
 
 TICK_S = 0.001
 """A packed time is a whole number of these."""
-TIMES = ("due", "end", "pause_s", "first", "last", "longest_gap_s", "longest_gap_from")
+TIMES = ("due", "end", "pause_s", "first", "last", "longest_gap_s", "longest_gap_from", "moved_at")
 BASES = {
     "first": "due",
     "last": "first",
@@ -30,8 +31,10 @@ BASES = {
 class Sent(Request):
     gateway: str = ""
     """The gateway that was tried first."""
-    ring: int = 0
-    """The mark of the ring that made its last event."""
+    ring: str = ""
+    """The ring that ended it. Only a gateway knows that, so `verdicts` fills it in."""
+    retry: int = 0
+    """How often it has been refused before."""
     abandoned: bool = False
     """This try brought no event, and the request went on at another gateway."""
 
@@ -59,6 +62,21 @@ class Records(msgspec.Struct):
     seconds: list[Second] = []
 
 
+def short_id(completion: str | None) -> int | None:
+    """Whole ids would swell a pack. Among millions, two of these are alike once in fifty runs."""
+    return completion and xxhash.xxh3_64_intdigest(completion) >> 16
+
+
+def pack_table(rows: list[dict]) -> bytes:
+    columns = {name: [row[name] for row in rows] for name in rows[0]} if rows else {}
+    return lzma.compress(msgspec.msgpack.encode(columns), preset=1)
+
+
+def unpack_table(data: bytes) -> Iterator[dict]:
+    columns = msgspec.msgpack.decode(lzma.decompress(data))
+    return (dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True))
+
+
 def lines(folder: Path, name: str, kind: type) -> Iterator:
     """The whole lines of every process's file of this name."""
     decode = msgspec.json.Decoder(kind).decode
@@ -79,6 +97,7 @@ def collect(folder: Path) -> Records:
 def pack(records: Records) -> bytes:
     requests = sorted(records.requests, key=lambda request: request.due)
     columns = {name: [getattr(each, name) for each in requests] for name in Sent.__struct_fields__}
+    columns["completion"] = list(map(short_id, columns["completion"]))
     for name in TIMES:
         columns[name] = np.rint(np.divide(columns[name], TICK_S)).astype(int)
     columns |= {name: np.subtract(columns[name], columns[base]) for name, base in BASES.items()}
