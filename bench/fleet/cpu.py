@@ -14,7 +14,11 @@ TOO_MUCH_STOLEN = 0.05
 
 
 def _totals() -> dict[str, float]:
-    cpu, net, disk = psutil.cpu_times(), psutil.net_io_counters(pernic=True), psutil.disk_io_counters()
+    cpu, net, disk = (
+        psutil.cpu_times(),
+        psutil.net_io_counters(pernic=True),
+        psutil.disk_io_counters(),
+    )
     return {
         "busy": cpu.user + cpu.nice + cpu.system + cpu.irq + cpu.softirq,
         "stolen": cpu.steal / psutil.cpu_count(),

@@ -51,7 +51,7 @@ class Operator:
         reload = {"dead_rings": args.dead_rings, "rings_at_a_time": args.rings_at_a_time}
         tables = {"stand_in": TESSALY, "reload": reload}
         plan, manifest = args.state / "plan.toml", args.state / "manifest.json"
-        write_plan(plan, MODEL, args.state / "models" / args.weights, rings, tables)
+        write_plan(plan, MODEL, args.state.resolve() / "models" / args.weights, rings, tables)
         nowhere = Path("/nowhere", args.weights)
         digests = self._run("plan", "manifest", plan)
         manifest.write_text(json.dumps(digests | dict.fromkeys(("model", "folder"), str(nowhere))))
@@ -98,7 +98,9 @@ class Operator:
         elif args.scene == "usage":
             command = ["usage", "--by", "generation"]
         elif args.weights:
+            began = time.time()
             command = ["load", *self._plan()]
+            scene["pinned_s"] = time.time() - began
         time.sleep(max(0, args.at - time.time()))
         scene["start"] = time.time()
         if command:

@@ -18,7 +18,10 @@ def main() -> None:
     node = psutil.Process(int((args.state / f"{args.node}.pid").read_text()))
     time.sleep(max(0, args.at - time.time() - 1))
     family = [node, *node.children(recursive=True)]
-    for at, act in ((args.at, psutil.Process.suspend), (args.at + args.seconds, psutil.Process.resume)):
+    for at, act in (
+        (args.at, psutil.Process.suspend),
+        (args.at + args.seconds, psutil.Process.resume),
+    ):
         time.sleep(max(0, at - time.time()))
         for process in family:
             with suppress(psutil.NoSuchProcess):

@@ -13,20 +13,25 @@ from typing import Literal
 
 import msgspec
 
-from bench.fleet.records import unpack
+from bench.fleet.records import unpack, unpack_table
+from ringserve.proof.bench import scenes as cell
 from ringserve.proof.bench import score
 from ringserve.proof.bench.record import UNFINISHED
 from ringserve.proof.bench.run import AFTER_RELOAD_S
+from ringserve.proof.bench.verify import wrong_bills
 
 GOOD = {"steady": 0.99, "reload": 0.99, "faults": 0.90, "rollback": 0}
+TIMED = "steady", "loss", "overload"
+"""These scenes have no command."""
 GOOD_IN_WORST_MINUTE = 0.95
 CLIENT_LAG_S = 0.25
 """Clients were a bottleneck if they ran this late in more than 1% of their seconds."""
 SHOWN = 5
+AFTER_FAULT_S = 50
 
 
 class Scene(msgspec.Struct, omit_defaults=True):
-    kind: Literal["steady", "reload", "faults", "rollback"]
+    kind: Literal["first", "steady", "loss", "overload", "reload", "faults", "rollback"]
     start: float
     end: float
     """When its command was given and returned, or when the steady load began and ended."""
@@ -43,20 +48,21 @@ class Scene(msgspec.Struct, omit_defaults=True):
 
 
 def judge_scene(scene, records):
-    start, end = scene.start, scene.end + AFTER_RELOAD_S * (scene.kind != "steady")
+    start, end = scene.start, scene.end + AFTER_RELOAD_S * (scene.kind not in TIMED)
     near = [r for r in records.requests if r.due < end and r.end >= start and not r.abandoned]
     scored = [score.as_if_ended(r) for r in near if r.due >= start]
     if not scored:
         return msgspec.to_builtins(scene) | {"failures": ["no request arrived in it"]}
     figures = msgspec.to_builtins(scene) | _of_span(near, scored, start, end)
     figures["client"] = _of_clients(records.seconds, start, end)
+    good = GOOD.get(scene.kind, 0)
     rules = {
-        f"under {GOOD[scene.kind]:.0%} good": figures["good_share"] < GOOD[scene.kind],
+        f"under {good:.0%} good": figures["good_share"] < good,
         f"under {scene.sessions} sessions": figures["sessions"] < scene.sessions,
         "the load did not last through it": len(figures["good_by_10_s"]) < (end - start) // 10,
         "the clients were a bottleneck": figures["client"]["late_share"] > 0.01,
     }
-    if scene.kind != "steady":
+    if scene.kind not in TIMED:
         figures["took_s"] = scene.end - start
         figures["prepared_s"] = scene.prepared and scene.prepared - start
         new = [r for r in near if r.generation == scene.generation and r.tokens]
@@ -66,11 +72,9 @@ def judge_scene(scene, records):
     if scene.kind == "reload":
         worst = figures["worst_minute"]["good_share"]
         rules["its worst minute was under 95% good"] = worst < GOOD_IN_WORST_MINUTE
-    if scene.kind == "faults":
-        met = [r for r in near if r.tokens and r.first <= scene.struck < r.end]
-        figures["struck_streams"] = len(met)
-        figures["struck_gap_ms"] = score.spread(r.longest_gap_s for r in met)
-        figures["since_struck"] = score.judge([r for r in scored if r.due >= scene.struck])
+    if scene.struck:
+        since = cell.Scene(min(end - scene.struck, AFTER_FAULT_S))
+        figures["since_struck"] = score.of_scene(near, scene.struck, since, rings=1)
         rules["streams were lost"] = figures["lost_streams"]
     if scene.kind == "rollback":
         rejected = [r.due for r in records.requests if r.generation == scene.rejected]
@@ -109,6 +113,8 @@ def _of_span(near, scored, start, end):
         "lost_streams": Counter(r.error for r in failed if r.tokens),
         "unanswered": Counter(r.error for r in failed if not r.tokens),
         "resumed": sum(bool(r.resumes) and not r.error for r in near),
+        "later_good_share": score.judge([r for r in scored if r.previous_tokens])["good_share"],
+        "good_tokens_per_s": sum(r.tokens for r in scored if not score.miss(r)) / (end - start),
         "lost_cache_share": score.lost_cache_share(answered),
         "cached_share": sum(r.cached_tokens or 0 for r in answered)
         / max(1, sum(r.prompt_tokens for r in answered)),
@@ -117,7 +123,7 @@ def _of_span(near, scored, start, end):
         "longest_gap_ms": score.spread(r.longest_gap_s for r in answered),
         "by_generation": Counter(r.generation for r in answered),
         "by_prompt_tokens": score.judge_by(scored, score.size_class),
-        "worst_rings": _worst(answered, lambda r: f"{r.ring:x}"),
+        "worst_rings": _worst(answered, lambda r: r.ring),
         "worst_gateways": _worst(scored, lambda r: r.gateway),
     }
 
@@ -207,8 +213,15 @@ def _counts(completed, prompt, cached, completion):
     }
 
 
-def judge(records, scenes, usage=None, weights=()):
-    verdicts = [judge_scene(scene, records) for scene in scenes]
+def judge_bills(lines, records):
+    wrong = list(wrong_bills(lines, records.requests))
+    figures = {"kind": "bills", "checked": len(lines), "wrong": len(wrong)}
+    return figures | {"examples": wrong[:SHOWN], "failures": ["bills are wrong"] * bool(wrong)}
+
+
+def judge(records, scenes, usage=None, weights=(), bills=None):
+    verdicts = [judge_scene(scene, records) for scene in scenes if scene.kind != "first"]
+    verdicts += [judge_bills(bills, records)] if bills else []
     loaded = dict(weights) | {scene.generation: scene.weights for scene in scenes}
     verdicts.append(judge_answers(records, loaded))
     return verdicts + ([judge_usage(usage, records)] if usage else [])
@@ -225,6 +238,8 @@ def main():
     add("packs", type=Path, nargs="+")
     add("--events", type=Path, required=True, help="the scenes")
     add("--usage", type=Path, help="what `ringserve usage --by generation --json` printed")
+    add("--bills", type=Path, help="what `pack --bills` wrote")
+    add("--access", type=Path, nargs="+", default=(), help="what each `pack --access` wrote")
     add(
         "--weights",
         type=generation_and_name,
@@ -237,7 +252,13 @@ def main():
     scenes = msgspec.json.Decoder(Scene).decode_lines(args.events.read_bytes())
     usage = args.usage and json.loads(args.usage.read_bytes())
     records = unpack([path.read_bytes() for path in args.packs])
-    verdicts = judge(records, scenes, usage, args.weights)
+    rings = {
+        row["id"]: row["ring"] for path in args.access for row in unpack_table(path.read_bytes())
+    }
+    for request in records.requests:
+        request.ring = rings.get(request.completion, "")
+    bills = args.bills and list(unpack_table(args.bills.read_bytes()))
+    verdicts = judge(records, scenes, usage, args.weights, bills)
     for verdict in verdicts:
         print(json.dumps(json.loads(json.dumps(verdict), parse_float=lambda x: round(float(x), 4))))
     sys.exit(any(verdict["failures"] for verdict in verdicts))
