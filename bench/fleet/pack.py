@@ -1,4 +1,4 @@
-"""Packs the gateways' access logs or the ledger's bills, for `verdicts` to join with the clients'."""
+"""Packs the access logs or the bills, for `verdicts` to join with the clients' records."""
 
 import argparse
 import csv
