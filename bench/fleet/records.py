@@ -64,7 +64,7 @@ class Records(msgspec.Struct):
 
 def short_id(completion: str | None) -> int | None:
     """Whole ids would swell a pack. Among millions, two of these are alike once in fifty runs."""
-    return completion and xxhash.xxh3_64_intdigest(completion) >> 16
+    return completion and xxhash.xxh3_64_intdigest(completion.encode()) >> 16
 
 
 def pack_table(rows: list[dict]) -> bytes:
