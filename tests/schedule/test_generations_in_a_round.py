@@ -15,3 +15,17 @@ def test_generations_close_up_again_after_each_stall_of_their_head():
     old, new = offer(ring, 4, 16, 400, 1), offer(ring, 22, 16, 400, 1, generation=2)
     ring.run(19)
     assert statistics.mean(each.good for each in old + new) > 0.95
+
+
+def test_a_prompt_that_once_lacked_room_is_not_passed_for_ever_by_another_generations():
+    """The old generation fills the shared memory, and always has a prompt waiting."""
+    ring = ModelRing(Shape(wire_us=13.7, check_order=False, device_gb=48.5))
+    offer(ring, 35, 14, 600, 10)
+    ring.run(8)
+    ring.load(2)
+    while not ring.head(2).serving:
+        ring.run(0.01)
+    trials = [ring.ask(3, 3, generation=2, tenant="own", purpose="trial") for _ in range(96)]
+    ring.run(5)
+    assert ring.report(1).waiting
+    assert sum(each.count == 3 for each in trials) == len(trials)

@@ -75,7 +75,7 @@ class Epoch:
         self.flights: dict[Lane, deque[Flight]] = {lane: deque() for lane in Lane}
         self._steps: dict[Lane, deque[Step]] = {lane: deque() for lane in Lane}
         self.microbatches = self._scored_steps = 0
-        self.microbatch_back_at = -math.inf
+        self.microbatch_back_at = self.asked_at = -math.inf
         self._prefill = _NOTHING
         self.moved = False
         """A batch has left or returned since the head last looked."""

@@ -39,6 +39,9 @@ MOST_PREFILL_BATCHES = MAX_BATCHES_IN_FLIGHT * 3 // 4
 """The rest of the ring's buffers are kept for decode."""
 MOST_REPLAYED = MAX_STEP_ROWS * 7 // 8
 """The rest of a step is for streams."""
+NO_ROOM_S = 0.1
+"""A prompt finds that room has come only when its generation is asked for a step. So one that
+lacked room loses its place in the queue for this long, and no longer."""
 OWN_WINDOW = 0.25
 """A generation is sure of this share of the ring's prefill, even if another's stage hangs."""
 
@@ -114,7 +117,7 @@ class Scheduler:
         waiting = devices.waiting
         if not waiting:
             return flex.next_step(epochs, flying_rows, now)
-        for epoch, last in self._in_turn(epochs):
+        for epoch, last in self._in_turn(epochs, now):
             pace = epoch.work.pace
             pace.size_prefill(waiting.rows, flying_rows)
             window = pace.budget.window_rows(pace.full_step_rows)
@@ -122,6 +125,7 @@ class Scheduler:
             has_buffers = len(epoch.flights[Lane.PREFILL]) <= MOST_PREFILL_BATCHES
             if room <= 0 or not has_buffers or epoch.awaits_cost:
                 continue
+            epoch.asked_at = now
             if spans := epoch.work.batcher.take_prefill(
                 waiting, pace.step_rows, Lane.PREFILL, now, last
             ):
@@ -130,13 +134,14 @@ class Scheduler:
                 return epoch.send(Step(Lane.PREFILL, spans), epochs, now)
         return []
 
-    def _in_turn(self, epochs: list[Epoch]) -> list[tuple[Epoch, Priority]]:
+    def _in_turn(self, epochs: list[Epoch], now: float) -> list[tuple[Epoch, Priority]]:
         """A step is of one generation, so it is of the one whose session is first in the queue.
 
         Its late prompts fill the step only if no other generation's prompt is next.
         """
         waiting = self._devices.waiting
-        firsts = len(epochs) > 1 and waiting.first(lambda each: not each.lacks_room)
+        stale = [epoch.ring for epoch in epochs if now > epoch.asked_at + NO_ROOM_S]
+        firsts = epochs[1:] and waiting.first(lambda s: not s.lacks_room or s.request.ring in stale)
         if not firsts:
             return [(epoch, Priority.FLEX) for epoch in epochs]
         ring = firsts.request.ring
