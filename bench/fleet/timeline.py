@@ -72,7 +72,11 @@ class Run:
             at = datetime.fromisoformat(line["time"]).timestamp()
             for phase, text in LOGGED.items():
                 is_its = line["generation"] == new - (phase == "retire")
-                if is_its and scene["start"] < at < scene["end"] and re.match(text, line["message"]):
+                if (
+                    is_its
+                    and scene["start"] < at < scene["end"]
+                    and re.match(text, line["message"])
+                ):
                     who = line["message"] if phase == "trial" else line["node"]
                     ends[phase][who] = at
         for host, machine in self.hosts.items():
@@ -92,7 +96,7 @@ class Run:
             half, most, last = np.percentile(list(ends.values()), (50, 90, 100)) - start
             lasts = sorted(ends, key=ends.get)[-3:]
             who = ", ".join(f"{n[:20]} {self.stolen(n, start, ends[n]):.0%}" for n in lasts)
-            yield f"{phase}: {half:.1f}, {most:.1f}, {last:.1f} s of {len(ends)}; last, stolen: {who}"
+            yield f"{phase}: {half:.1f}, {most:.1f}, {last:.1f} s of {len(ends)}; last: {who}"
 
     def show_requests(self, scored: list[Sent]) -> Iterator[str]:
         """Slow requests are those with the latest first token, or the longest mean gap."""
@@ -120,7 +124,7 @@ class Run:
         statuses = [each for each in self.statuses if start < each["asked_at"] < end]
         for label, rings in sorted(groups.items()):
             own = [request for ring in rings for request in by_ring[ring]]
-            figures = score.judge(own)
+            figures, stolen = score.judge(own), mean(self.stolen(r, start, end) for r in rings)
             gap = score.spread(score.mean_gap_s(r) for r in own if r.tokens > 1)
             busy = sum(
                 mean(shares)
@@ -129,7 +133,7 @@ class Run:
                 if key.split()[1] in rings
             )
             yield (
-                f"{label}: {len(rings)} rings, {mean(self.stolen(r, start, end) for r in rings):.1%}"
+                f"{label}: {len(rings)} rings, {stolen:.1%}"
                 f" stolen, {sum(r.tokens for r in own) / len(rings) / (end - start):.0f} tokens/s,"
                 f" stages compute {busy / len(rings) / len(statuses):.0%},"
                 f" gap {gap['p50']:.0f}/{gap['p99']:.0f} ms, {figures['good_share']:.1%} good,"

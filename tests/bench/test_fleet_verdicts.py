@@ -118,7 +118,7 @@ def test_usage_equals_the_records_or_names_its_gaps(more, gaps, abandoned, passe
 
 def test_records_that_were_cut_short_keep_every_whole_line_through_a_pack(tmp_path):
     line = b'[1800000000.5,1800000003,0,0,50,9,429,"overloaded",null,null,'
-    line += b'0,0,0,0,0,0,null,1,0,"g",7,true]'
+    line += b'0,0,0,0,0,0,null,1,0,"g","r7",0,true]'
     (tmp_path / "requests-0.jsonl").write_bytes(line + b"\n" + line[:30])
     parts = [records.collect(tmp_path), run(), Records()]
     joined = records.unpack([records.pack(part) for part in parts])
