@@ -27,7 +27,7 @@ class Assigner:
         self._moves: frozenset[Move] = frozenset()
         self._lingering: set[int] = set()
         self._standbys: dict[_Ring, tuple[str, ...]] = {}
-        """These are as they were when assignments were last made."""
+        """The fields above are as of the last assignments, to find what has changed."""
 
     def due(self, review: Review, signer: Signer) -> list[tuple[int, object]]:
         journal, state, nodes = review.journal, review.state, review.fleet.joined()

@@ -102,7 +102,7 @@ class Assignments:
 
 
 def lingering(state: State) -> set[int]:
-    """See `AssignedLoad.lingers`. Weights that were rolled back take no resumed stream."""
+    """The draining generations that wait for cut streams to resume. Rolled-back ones do not."""
     loads = state.live.values()
     hurried = {live.lineage for live in loads if not live.held and live.within(RingState.WAITING)}
     return {
@@ -124,7 +124,7 @@ def _assigned(
 
 
 def _models(state: State) -> tuple[str, ...]:
-    """While one name replaces another, a request with no name gets the one that has settled."""
+    """The models' names. The first is the default, so a settled name comes before a new one."""
     settled = {intent.good.plan.name for intent in state.intents.values() if intent.good}
     loads = sorted(state.live.values(), key=lambda load: (load.lineage, load.model not in settled))
     owners = models.live(state)

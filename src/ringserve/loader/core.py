@@ -62,7 +62,7 @@ JUDGE_S = 0.001
 """At rest the judges of health pause this long for each node, up to the time between statuses."""
 LISTEN_S = 2.0
 QUIET_S = 0.6
-"""Listening goes on while nodes arrive at shorter intervals than this."""
+"""A new leader keeps waiting for nodes while they arrive at shorter intervals than this."""
 MAX_LISTEN_S = 5.0
 DOUBT_S = 5.0
 """How long `status` names a node with unsigned news. It may try again after half of that."""
@@ -83,7 +83,7 @@ _UNDOABLE = (
     | operator.Undrain
     | operator.Slow
 )
-"""Requests that a later one may undo, and that would undo it in turn if they were made again."""
+"""Requests that must not be applied twice, since a repeat could undo a later request."""
 _READS = operator.GetStatus | operator.GetHistory | operator.GetLoad | operator.CheckHosts
 _OF_RECOVERY = operator.GetOffer | operator.Prefetch | operator.Recover
 _URGENT = operator.Unload | operator.Replace | operator.Forget
@@ -99,7 +99,7 @@ _NOT_OF_LOADS = (
     "lease_ending",
     "api_keys_rejected",
 )
-"""The kinds of problem that a halted loader can tell of. Its loads may be out of date."""
+"""The kinds of problem that a halted loader still reports. Its loads may be out of date."""
 
 
 @dataclass
@@ -108,11 +108,11 @@ class _Request:
     told_at: float
     deadlines: Deadlines
     begun: bool = False
-    """Its change is made once. Two open requests could otherwise undo each other for ever."""
+    """The change has been made. Making it again could undo another open request's."""
     amended: int = 0
     """The generation of an amendment, since another load may come while it waits."""
     held_reply: LoaderToOperator | None = None
-    """It leaves with the assignments that follow from its change."""
+    """The reply, held back until the assignments that follow from the change are sent."""
     answered: bool = False
 
 
@@ -145,7 +145,7 @@ class Loader:
         self.held: operator.Problem | None = None
         """While the shell sets this, the loader commands nothing, and changes wait."""
         self.mark: Mark | None = None
-        """That of the last confirmed commit in which the loader was `sure`."""
+        """The signed mark of the last confirmed commit in which the loader was `sure`."""
         self._name = name
         self.has_log = inherited is not None
         self.signer = signer
@@ -176,7 +176,7 @@ class Loader:
         self._beat_gap_s = 0.0
         self._beat_at = self._ticked_at = self._judged_at = now
         self._awake_s = 0.0
-        """A clock that stands still while this loader does, and so can hear nobody."""
+        """Seconds that this loader has run, so that its pauses are no node's silence."""
         self._unsnapshotted = replayed
         self._committing = False
         self._news = True
@@ -205,7 +205,7 @@ class Loader:
         self._nodes[link] = Node(link, role, hello, now, source, self._awake_s)
 
     def peer_closed(self, hello: Hello) -> None:
-        """The other end has closed a link of any purpose, which was neither reset nor silent."""
+        """Note that a node closed a link cleanly, which shows that its process has ended."""
         if hello.role == "agent":
             self.fleet.closed.add(hello.name)
 
@@ -264,7 +264,7 @@ class Loader:
 
     @property
     def wants_review(self) -> bool:
-        """There is news, and a `tick` would act on it now."""
+        """Whether a `tick` would run a review now."""
         return self._news and not self._committing
 
     def tick(self, now: float) -> None:
@@ -326,7 +326,7 @@ class Loader:
         self._journal.write(records.NumbersRaised(0, int(self._journal.unix_time) + 1))
 
     def repeat(self, events: Iterable[operator.Event]) -> None:
-        """Take the unloads and forgets that a loader with no log has noted."""
+        """Apply the unloads and forgets that `pending.json` took before the log started."""
         for event in events:
             recovery.repeat(self._review, event)
 
@@ -346,7 +346,7 @@ class Loader:
 
     @property
     def awaits_copies(self) -> bool:
-        """Changes then wait, and nobody is told of a halt, since a later log may yet be found."""
+        """Whether a later log may yet be found. Changes wait, and no halt is reported."""
         return not self.has_log or self.marks.awaits_holders(self.fleet)
 
     def key_facts(self, now: float) -> Facts:
@@ -355,7 +355,7 @@ class Loader:
         return Facts(self.unix_time(now), state.tombstones, *recovery, self.sure)
 
     def drop_runs(self, numbers: Iterable[int]) -> None:
-        """The ledger awaits no more of their logs."""
+        """Remove runs from the journal, once the ledger needs no more of their usage logs."""
         runs.drop(self._journal, self.fleet, numbers)
         self._news |= bool(self._journal.unsaved)
 
@@ -436,7 +436,7 @@ class Loader:
     def _has_unsigned_news(
         self, known: control.Assignment, signed: control.Assignment | None
     ) -> bool:
-        """Whether the node would ignore assignments, or parts of them, for no signed reason."""
+        """Whether the node's memory is ahead of the journal in a way that no signature proves."""
         held = self.state.tombstones
         bounds = [(self._journal.term, self.state.sequence)]
         bounds += [(signed.term, signed.sequence)] if signed else []
@@ -538,7 +538,7 @@ class Loader:
         self._judged_at = self._review.now
 
     def _is_review_due(self, now: float) -> bool:
-        """A review that changed nothing and left no deadline would repeat itself, until news."""
+        """False if the last review changed nothing and set no deadline, and no news came."""
         review = self._review
         has_news = self._news or self._journal.unassigned or self._requests
         if has_news or self._is_timing or self.listening or not self.sure:
@@ -565,7 +565,7 @@ class Loader:
 
     @property
     def _is_saving_a_change(self) -> bool:
-        """A change has a commit to itself, and is acted on in the review after that."""
+        """Whether an operator's change awaits its commit. The next review acts on it."""
         return self._has_unconfirmed_change and not self._is_alone
 
     def _reconcile(self) -> None:
@@ -576,7 +576,7 @@ class Loader:
         drains.advance(self._review)
 
     def _hold(self) -> None:
-        """Command nothing. Retirements still go out, since they are true on any log."""
+        """Review while halted: send no assignments, but only tombstones, which hold on any log."""
         for link, request in self._requests.items():
             self._answer(link, request)
         retired = self.state.tombstones.generations

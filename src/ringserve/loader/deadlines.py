@@ -36,7 +36,7 @@ class Deadlines:
         return {key: now - at for key, at in began.items()}
 
     def stalled_s(self, name: Hashable, progress: tuple[int, ...]) -> float:
-        """Since `progress` last passed its best, so that work which is done again gains no time."""
+        """Seconds since `progress` last passed its maximum. Repeated work is no progress."""
         now = self._clock()
         best, since = self.first(name, (progress, now))
         if progress > best:
@@ -44,7 +44,7 @@ class Deadlines:
         return now - since
 
     def first(self, name: Hashable, value: T) -> T:
-        """The value that the name was set with."""
+        """Store the value if the name is new, and return the stored one."""
         return cast(T, self._began.setdefault(name, value))
 
     def keep_only(self, names: Collection[Hashable] = ()) -> None:

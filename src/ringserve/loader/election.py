@@ -10,8 +10,8 @@ LONGEST_TURN_S = 160.0
 
 
 class Isolation:
-    """It outlasts terms. While all nodes are down the loaders take turns, since any one of them may
-    be cut off when the nodes return. Turns grow longer, so that a load can reach its deadline."""
+    """Kept across terms. While all nodes are down the loaders take turns, since any of them may be
+    cut off when the nodes return. Turns grow longer, so that a load can reach its deadline."""
 
     def __init__(self) -> None:
         self._since = math.inf
@@ -29,7 +29,7 @@ class Isolation:
         return self._offering
 
     def deposed(self, *, by_another: bool = True) -> None:
-        """A term that an error of the store has ended was no turn."""
+        """End the term. Only a takeover by another loader makes the next turn longer."""
         if self._offering and by_another:
             self._turn_s = min(2 * self._turn_s, LONGEST_TURN_S)
         self._offering = False

@@ -1,4 +1,4 @@
-"""What the connected nodes have said. None of it is journaled: they say it again after a crash."""
+"""The connected nodes' last reports. None is journaled: nodes report again after a crash."""
 
 import math
 from collections import Counter
@@ -29,7 +29,7 @@ from ringserve.protocol.weights import Shares
 CLEAR_MEMORY = (
     "delete its assignment.json and any /dev/shm/ringserve-memo-*-NAME, and start it 70 s later"
 )
-"""A node would otherwise go on from its memo. An agent's keeper holds one for that long."""
+"""The wait outlasts the memo that an agent's keeper holds, which would restore the memory."""
 UNSIGNED = (
     "remembers changes that the journal lacks, and that this loader's keys did not sign; if its "
     f"credential was stolen, rotate, and otherwise stop it, {CLEAR_MEMORY}"
@@ -45,7 +45,7 @@ class Question:
     number: int
     answer: Verified | None = None
     failed_at: float | None = None
-    """When an answer came that was not clean, unless the question has been put again."""
+    """When the node answered with an error. None again once the question has been repeated."""
 
 
 @dataclass(frozen=True)
@@ -70,9 +70,9 @@ class Node:
     has_memory: bool = False
     """It joined with an assignment, whether signed or not."""
     news: object = None
-    """All of its last status that a decision may rest on, unless that also runs a timer."""
+    """The parts of its last status that decisions use. A change in them triggers a review."""
     known: Assignment | None = None
-    """The signed part of what it last joined with, or what it has been sent since."""
+    """Its assignment: the signed part of the one it joined with, or the last one sent since."""
     told_retired: tuple[tuple[int, int], ...] = ()
     """The generations in the last `Hold`."""
     sent: Assignment | None = None
@@ -94,7 +94,7 @@ class Node:
     fetching: dict[int, Fetching] = field(default_factory=dict)
     """Both are by generation."""
     shares: Shares = field(default_factory=Shares)
-    """As they were last sent."""
+    """The shares of weights that it was last told to fetch."""
     fetched: dict[int, tuple[int, float]] = field(default_factory=dict)
     """By generation: the most bytes that the present fetch has had, and when it last grew."""
     needed: frozenset[RingId] = frozenset()
@@ -187,7 +187,7 @@ class Fleet:
         self.heard: dict[tuple[NodeRole, str], float] = {}
         """When each node first joined this leader, in that order."""
         self.caught_up: set[str] = set()
-        """Hosts that have obeyed this loader. Others may run what the journal never knew of."""
+        """Hosts that have confirmed an assignment of this term. Others may run unknown stages."""
         self.rivals: dict[tuple[NodeRole, str], float] = {}
         """When a second process last asked for a name that is in use."""
         self.unsigned: dict[tuple[NodeRole, str], float] = {}
@@ -204,7 +204,7 @@ class Fleet:
         self.holders: tuple[str, ...] = ()
         self.doubted_holders: set[str] = set()
         self.awaited_copies: tuple[str, ...] = ()
-        """These four are as the shell last found them."""
+        """The shell copies these four from the store before each tick."""
 
     def joined(self) -> list[Node]:
         return [*self.agents.values(), *self.gateways.values()]

@@ -37,14 +37,14 @@ def names(state: State, lineage: int) -> list[str]:
 
 
 def about(state: State, generation: int, text: str) -> str:
-    """Two models may give their rings one name, so a text about a ring then names its model."""
+    """Prefix a text about a ring with its model's name, if several models are live."""
     if len({load.lineage for load in state.live.values()}) < 2:
         return text
     return f"model {state.live[generation].model}: {text}"
 
 
 def known(state: State) -> dict[str, int]:
-    """Also the models that were unloaded, which `rollback` can bring back."""
+    """Like `live`, but with the unloaded models that `rollback` can bring back."""
     loads = sorted(state.recent.values(), key=lambda load: load.generation)
     ended = {load.model: load.lineage for load in loads if load.lineage in state.intents}
     in_use = live(state)
@@ -63,7 +63,7 @@ def chosen(state: State, name: str) -> int:
 
 
 def check_no_other_has_ended(state: State, lineage: int) -> None:
-    """A `rollback` that follows the end of one model may be meant to bring that one back."""
+    """Refuse a `rollback` with no `--model` if the last load or unload was of an ended model."""
     found = known(state)
     for event in reversed(state.events):
         load = state.load(event.generation or 0)
@@ -106,7 +106,7 @@ def neighbours(state: State, plan: Plan, lineage: int) -> dict[int, tuple[str, s
 
 
 def _rings(state: State, lineage: int) -> Iterator[Ring]:
-    """All that the model runs, is moving to, or would go back to."""
+    """Every ring that the model runs, is moving to, or would fall back to."""
     for ring in state.rings(lineage):
         old = ring.outgoing.ring if ring.outgoing else None
         yield from filter(None, (ring.ring, ring.incoming, old))

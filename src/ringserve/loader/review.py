@@ -1,4 +1,4 @@
-"""One look at the journal and the fleet, in which all decisions are made afresh."""
+"""A review is one pass over the journal and the nodes' reports, in which all is decided."""
 
 import math
 from collections.abc import Callable, Hashable, Iterator, Sequence
@@ -46,7 +46,7 @@ class StandbyChecks:
     mismatched: set[str] = field(default_factory=set)
     """Those whose fault no fetch can mend, such as other arithmetic or a missing device."""
     failed_dials: dict[str, str] = field(default_factory=dict)
-    """These do not rule a standby out, since the link may be to the host that it would replace."""
+    """Links that failed. The standby stays usable, since it may replace the host at the far end."""
 
 
 @dataclass
@@ -67,12 +67,12 @@ class Review:
         self.fleet = fleet
         self.now = now
         self.polls = False
-        """This review awaits a time that no deadline of `deadlines` stands for."""
+        """Set by code that waits for a time with no `Deadlines` entry, so that reviews go on."""
         self.request = self.new_deadlines()
         """The deadlines of the request that is being answered."""
         self.started_at = now
         self.counted_at: float | None = None
-        """When the time began that the next `Waited` record will stand for."""
+        """When the period began that the next `Waited` record will count."""
         self.messages: list[tuple[int, object]] = []
         """For each link, what to send once this review's entries are durable."""
         self.tried_at: dict[int, float] = {}
@@ -129,7 +129,7 @@ class Review:
         return bool(is_open) or any(self._deadlines.values()) or any(self.suspicions.values())
 
     def verify(self, purpose: Hashable, node: Node, make: Callable[[], Verify]) -> Verified | None:
-        """The node's answer, or None until it has given one. It stands while each review asks."""
+        """Ask a node, and return its answer or None. It is kept while each review asks."""
         self._asked.add(purpose)
         question = node.questions.get(purpose)
         if question is None:

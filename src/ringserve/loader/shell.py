@@ -84,7 +84,7 @@ class Upgrade(Protocol):
 
 
 class Leadership:
-    """One spell as the leader. It ends, with all its links, when a commit fails."""
+    """One term as the leader. It ends, with all its links, when a commit fails."""
 
     def __init__(
         self, core: Loader, store: Store, saver: ToLog | BesideLog, keys: KeyService | None
@@ -179,7 +179,7 @@ class Leadership:
                 _log(entry.record)
 
     async def _brief_store(self) -> NoReturn:
-        """A node may become a copy holder only once its mark has shown no later log."""
+        """Tell the store which nodes may hold copies: those whose marks have shown no later log."""
         core, enrolled = self.core, None
         while True:
             heard = (node for node in core.state.nodes() if node in core.fleet.heard)

@@ -28,7 +28,7 @@ from ringserve.rows import PROBE_ROWS
 UNCLEAR_S = 2.0
 """A lone bad link gets this long to be dialled again, or to turn out to be one of several."""
 SETTLE_S = 4.0
-"""The last hosts to come back from a shared fault are not blamed for this long."""
+"""After a fault that many hosts shared, the last ones to return are not blamed for this long."""
 FAILED_STARTS = 3
 DAMAGE_S = 60.0
 """A host is sick while it has damaged two batches within this time. One may be a stray particle."""
@@ -38,16 +38,16 @@ SLOW_LINK = 2.5
 """How many times its usual cost is slow. A link's measure is the noisier of the two."""
 AS_GOOD_AS_STOPPED = 20
 MOSTLY_STALLED = 0.3
-"""Running answers are better computed again than finished that slowly, or with such stalls."""
+"""From this slowdown or share of stalled time, running answers are replayed and not finished."""
 SLOW_EXCESS_S = 0.008
 """A busy host can keep any stage waiting for a time slice or two."""
 CALM_S = 15.0
 """After a move, a replay or a cold cache strains every host, so none is called slow.
 A host that was starved has as long to catch up."""
 DOUBT_S = 9.0
-"""Beside hosts that are not sound, a stop counts only after this long."""
+"""If most other hosts are unhealthy too, a stop counts only after this long."""
 SHORTAGE_S = 120.0
-"""The same, while a shortage keeps silencing other hosts too, which then come back."""
+"""Like `DOUBT_S`, while a CPU shortage keeps silencing other hosts, which then come back."""
 REPEAT_S = 60.0
 """Trouble at a new head this soon after trouble at the last one has the same cause."""
 KEEP_STOPPING = "rows keep stopping there"
@@ -63,7 +63,7 @@ class Suspicion:
     """One host, or the two ends of a link: the sender first."""
     reason: str
     stops: bool
-    """Next to no rows get through now. Otherwise running answers can finish where they are."""
+    """Whether the ring has all but stopped. If not, running answers can finish where they are."""
     cut: bool = False
     """It rests on failed links alone, so the hosts at their other ends could leave instead."""
     futile: bool = False
@@ -88,7 +88,7 @@ class Evidence:
     in_contact: Container[str]
     """All hosts that the loader hears."""
     hung_up: Container[str]
-    """Those that have closed their link to it, as no busy host does."""
+    """Hosts that have closed their link to the loader, which an overloaded host does not do."""
 
 
 def excused(suspicion: Suspicion, why: str) -> Suspicion:
@@ -101,11 +101,11 @@ def cannot_start(stage: StageStatus) -> bool:
 
 
 class Judge:
-    """It follows a ring through its moves, and is asked at every review."""
+    """Keeps one ring's history of faults across its moves. Each review calls `suspicions`."""
 
     def __init__(self) -> None:
         self.futile: list[Suspicion] = []
-        """For `status`. Those of the last review that were kept from causing a move."""
+        """The last review's suspicions that no move would help. Only `status` uses them."""
         self.stalls = Stalls()
         self._starved_at: dict[str, float] = {}
         self._away_at: dict[str, float] = {}
@@ -155,7 +155,7 @@ class Judge:
         return found
 
     def was_starved(self, host: str) -> bool:
-        """Lately. It knows of the ring's standbys too."""
+        """Whether this host or standby was short of CPU time within the last `CALM_S`."""
         return self._now < self._starved_at.get(host, -math.inf) + CALM_S
 
     def _is_away(self, host: str, evidence: Evidence) -> bool:
@@ -218,7 +218,7 @@ class Judge:
     # Rows stop
 
     def _stops(self, evidence: Evidence) -> tuple[list[Suspicion], set[Place]]:
-        """Also the places at which rows stand still, unless the fault is a shared one."""
+        """Return the suspicions, and the hosts and links at which rows stand still."""
         ring = evidence.ring
         words = evidence.words
         bad = {link for link in links(ring) if _unheard_ends(link, words)}
@@ -331,7 +331,7 @@ class Judge:
 
 
 def _stalled_s(evidence: Evidence) -> dict[tuple[Place, Hashable], float]:
-    """A ring of one host has no other to show that the work itself is not uneven."""
+    """Each place's total stalled time. A ring of one host has nothing to compare it with."""
     hosts, totals_s = evidence.ring.hosts, dict[tuple[Place, Hashable], float]()
     for host, stage in zip(evidence.ring.stage_hosts, evidence.stages, strict=False):
         if stage and len(hosts) > 1:
@@ -362,7 +362,7 @@ def _cuts(bad: Collection[Link], unheard: Collection[str]) -> list[tuple[str, ..
 
 
 def _are_few(found: Collection[object], ring: Ring) -> bool:
-    """What holds rows up on most hosts is taken for a shortage that all of them share."""
+    """Whether at most half of the hosts are suspect. Otherwise the cause is a shared shortage."""
     return len(found) <= max(1, len(ring.hosts) // 2)
 
 

@@ -58,7 +58,7 @@ def _concerned(state: State, request: operator.Drain | operator.Undrain) -> list
 
 
 def _relied_on(review: Review, lineage: int) -> set[RingId]:
-    """The model's rings that answer. With none, those that are to: after a pause, or in a swap."""
+    """The model's rings that answer now, or else those that will after a pause or a swap."""
     state = review.state
     answering = {ring.id for ring in review.answering(lineage)}
     coming = (ring for ring in map(review.see, state.rings(lineage)) if not ring.held)
@@ -194,7 +194,7 @@ def slow(review: Review, request: operator.Slow, begun: bool) -> Done | Progress
 
 
 def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> HostsChecked | Progress:
-    """Ask all that a load would find out before it starts a stage."""
+    """`check --hosts`: run every check that a load makes before it starts a stage."""
     plan = request.plan
     notes: tuple[str, ...] = ()
     refusal = trials.nobody_to_try(review)
@@ -250,7 +250,7 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
 
 
 def _layer_costs(review: Review, plan: Plan, pin: Pin) -> dict[str, tuple[float, ...]]:
-    """Other weights of the same shape and settings cost the same. A host's slowest stage counts."""
+    """Each host's measured cost of a layer, from live loads of the same shape and settings."""
     costs: dict[str, tuple[float, ...]] = {}
     for ring in review.state.rings():
         load = review.state.live[ring.id.generation].load

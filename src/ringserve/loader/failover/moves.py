@@ -34,7 +34,7 @@ from ringserve.protocol.operator import Event
 UNLINKED_S = 10.0
 """A standby whose links have not come up after this long gives way to the next."""
 STARVED_UNLINKED_S = 40.0
-"""If both ends are short of processor time. The next would be no quicker, and must begin anew."""
+"""Like `UNLINKED_S`, if both ends lack CPU time. The next standby would be no quicker."""
 START_S = 15.0
 """A stage that has its weights at hand should start within this long."""
 TARGET_LOST_S = 5.0
@@ -89,7 +89,7 @@ def recovering(review: Review) -> tuple[RingId, ...]:
 
 
 def awaited(review: Review, recovering: tuple[RingId, ...]) -> tuple[RingId, ...]:
-    """Those of the rings that have lost an agent, and have no standby to take its place."""
+    """The recovering rings that have lost an agent, and have no standby to take its place."""
     state, fleet = review.state, review.fleet
     return tuple(
         ring.id
@@ -159,7 +159,7 @@ def _is_starting(stage: StageStatus) -> bool:
 
 
 def _suspect_slow_returns(review: Review, ring: LiveRing, standbys: Standbys) -> None:
-    """A host may be back before it is missed, but without its weights, which a standby holds."""
+    """Suspect a host that is back but must load its weights again, if a standby holds them."""
     if ring.state < RingState.SERVING or ring.id not in review.suspicions:
         return
     missed = list(review.missed_hosts(ring))

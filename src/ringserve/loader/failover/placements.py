@@ -62,7 +62,7 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
 
 
 def stranded_answers(review: Review, lineage: int, plan: Plan) -> tuple[str, ...]:
-    """A new generation cannot finish the answers of a ring that has lost a host. A move can."""
+    """Warn of answers that wait for a lost host. A move saves them, and a load does not."""
     planned = {host for ring in plan.rings for host in ring.hosts}
     serving = [ring for ring in review.state.rings(lineage) if ring.state == RingState.SERVING]
     broken = {ring.id.generation for ring in serving} - {
@@ -132,7 +132,7 @@ def follow(
 
 
 def _end_queued_loads(review: Review, host: str) -> None:
-    """A load that waits its turn must not put stages on a host that is being switched off."""
+    """Cancel queued loads that name the host, since it is about to be switched off."""
     for lineage, intent in review.state.intents.items():
         if intent.queued and any(host in ring.hosts for ring in intent.queued.written.rings):
             why = f"cancelled, since host {host} was replaced while it waited"

@@ -16,8 +16,8 @@ from ringserve.protocol.control import STATUS_S
 
 SLOW_FOR_S = 3.0
 BUSY = 0.4
-"""What is just slow holds nothing up if it works for less of the time than this. What is twice as
-slow may work for half of that."""
+"""A slow stage or link counts only if it is busy for this share of the time. One that is twice as
+slow counts from half of that."""
 PEAK_HALF_LIFE_S = 15.0
 OTHER_SPEED = 3.0
 """A standby's link may be this many times slower than the one that it replaces."""
@@ -58,7 +58,7 @@ class Sample(NamedTuple):
     busy: float
     usual: float = 0
     usual_age_s: float = 0
-    """Hosts keep a past too, so that a new loader does not take a sick host's cost for normal."""
+    """The host's own baseline, so that a new loader does not take a slow host for normal."""
     layers: int = 1
 
 
@@ -67,7 +67,7 @@ class _Past:
     since: float
     usual: Usual = field(default_factory=Usual)
     ratio: float = 1
-    """Of its latest cost to its least."""
+    """Its latest cost, divided by its baseline."""
     peak: float = 0
     """The highest ratio at which it has been slow, fading with time."""
     at: float = 0
@@ -120,7 +120,7 @@ class Slowness(Generic[Key]):
         return past
 
     def _others(self, worst: list[Key], samples: dict[Key, Sample]) -> float:
-        """A past that is younger than the suspect's may have begun after all hosts had slowed."""
+        """The other hosts' slowdown. A young baseline may date from after all had slowed."""
         hosts = {samples[key].host for key in worst}
         others = {key: self._pasts[key] for key in samples if samples[key].host not in hosts}
         suspect = self._pasts[worst[0]]

@@ -38,7 +38,7 @@ def dismiss(review: Review, host: str) -> None:
 
 
 def readmit(review: Review, plan: Plan) -> None:
-    """Where no host becomes a spare by itself, a new plan vouches for its standbys."""
+    """If `spare_after_s` is 0, only a new plan makes a given-up host a standby again."""
     named = {host for ring in plan.rings for host in ring.standby if host not in ring.hosts}
     for host in (
         sorted(named & review.state.given_up.keys()) if not plan.limits.spare_after_s else ()
@@ -124,7 +124,7 @@ class Standbys:
         return chosen
 
     def has_next(self, ring: LiveRing, standby: str) -> bool:
-        """Only later ones count, or standbys that are all slow would take turns for ever."""
+        """Whether a later standby in the list is ready. Earlier ones would take turns for ever."""
         later = dropwhile(lambda host: host != standby, ring.ring.standby)
         old = next(old for old, new in ring.substitutions().items() if new == standby)
         taken = {
@@ -154,7 +154,7 @@ class Standbys:
         return self._is_available(host) and host not in self._checks.faults
 
     def _lacks_weights(self, host: str) -> bool:
-        """False also for a standby that has failed to read a slice."""
+        """Whether the standby is still reading the weights. One whose read has failed is not."""
         agent = self._review.fleet.agents.get(host)
         staged = agent.staged.get(self._live.generation) if agent else None
         is_reading = staged and staged.ready < staged.total and not staged.error

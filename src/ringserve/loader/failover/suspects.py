@@ -142,7 +142,7 @@ def narrow(review: Review, live: LiveLoad, ring: LiveRing, standby: str) -> None
 def _faulty_end(
     review: Review, live: LiveLoad, ways: list[Link], standby: str, is_late: bool
 ) -> str | None:
-    """Each end is as good as the worst of its part in the ways, of which the first is suspect."""
+    """Time the links between each end and the standby, and return the end with the slowest."""
     purpose = ("end", *ways[0], standby)
     tests = [(start, (start, standby)) for start, _ in ways]
     tests += ((end, (standby, end)) for _, end in ways)
@@ -179,7 +179,7 @@ def _evidence(review: Review, ring: LiveRing, late: set[str]) -> Evidence:
 
 
 def _is_known_lost(review: Review, host: str) -> bool:
-    """An older ring has been judged first, and may know."""
+    """Whether the loader gave the host up, or this review already suspects it in an older ring."""
     is_suspected = any(host in each.hosts for found in review.suspicions.values() for each in found)
     return is_suspected or host in review.state.given_up
 
@@ -203,7 +203,7 @@ def _ends_the_way_back(review: Review, ring: LiveRing) -> list[Suspicion]:
 
 
 def _has_a_dead_disk(review: Review, ring: LiveRing) -> list[Suspicion]:
-    """If several are stalled, they may share their storage, or all be writing weights."""
+    """Suspect a host if its disk alone is stalled. Several may just share their storage."""
     near = map(review.fleet.agents.get, {*ring.hosts, *ring.ring.standby})
     match [agent for agent in near if agent and agent.as_agent.disk_stalled_s]:
         case [agent] if agent.name in ring.hosts and agent.as_agent.disk_stalled_s >= DEAD_DISK_S:
@@ -222,7 +222,7 @@ def _needs_its_disk(review: Review, ring: LiveRing, host: str) -> bool:
 
 
 def _gateways_cut_off(review: Review, ring: LiveRing) -> list[str]:
-    """Those that cannot reach the ring's head, but could reach a host that took its place."""
+    """The gateways that cannot reach the ring's head, but could reach a host in its place."""
     fleet = review.fleet
     gateways = fleet.gateways if fleet.healthy(ring) else {}
     deaf = [gateway for gateway in gateways.values() if ring.id not in gateway.healthy]

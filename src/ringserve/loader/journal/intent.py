@@ -37,14 +37,14 @@ class Target(Struct, frozen=True):
 class Intent(Struct, frozen=True):
     want: Target | None = None
     good: Target | None = None
-    """Where a failure of `want` leads. While the two are equal, the loader keeps trying."""
+    """What to fall back to if `want` fails. While the two are equal, the loader keeps trying."""
     canary: Target | None = None
     share: float = 0
     """Of new conversations, for the canary."""
     previous: int = 0
     """The generation that a rollback loads by default."""
     layout: Target | None = None
-    """The last that settled. A rollback uses its rings, and never its weights."""
+    """The last target that served in full. A rollback uses its rings, and never its weights."""
     rollback: int = 0
     """The newest rollback. It becomes `floor` once it, or a later load, takes requests."""
     floor: int = 0
@@ -75,7 +75,7 @@ class Intent(Struct, frozen=True):
         return filter(None, (self.good, self.want, self.canary, self.queued))
 
     def wanted(self) -> Iterator[Target]:
-        """Those that are to have stages."""
+        """The targets that should have stages running."""
         return filter(None, (self.want, self.canary))
 
 
@@ -198,7 +198,7 @@ def fall_back(intent: Intent, generation: int, *, disturbed: bool) -> Intent:
 
 
 def settle(intent: Intent) -> Intent:
-    """`want` is whole, so it is where later failures lead."""
+    """`want` now serves on all its rings, so it becomes `good`."""
     want, good = intent.want, intent.good
     assert want
     previous = intent.previous
@@ -209,7 +209,7 @@ def settle(intent: Intent) -> Intent:
 
 
 def renumber(intent: Intent, old: int, new: int) -> Intent:
-    """The same wishes, with generation `new` in the place of `old`."""
+    """The same intent, with generation `new` in the place of `old`."""
     moved = edit(intent, lambda t: replace(t, generation=new) if t.generation == old else t)
     return replace(moved, previous=new if intent.previous == old else intent.previous)
 

@@ -56,7 +56,7 @@ class LiveRing(Struct):
     """The entry that last changed `state`."""
     moved_at: float = 0
     lease_s: float = 0
-    """The longest that any plan has given it."""
+    """The longest lease that any of its plans has set."""
     served: bool = False
     idle: bool = True
     """It has had no request yet, or was drained for maintenance and has finished them all."""
@@ -74,7 +74,7 @@ class LiveRing(Struct):
     forgotten: frozenset[str] = frozenset()
     """Gateways that knew this ring when they were forgotten, and may still be running."""
     waits: int = 0
-    """The `Waited` records since it was retired."""
+    """How many `Waited` records have come since it was retired."""
 
     @property
     def name(self) -> str:
@@ -123,7 +123,7 @@ class LiveLoad(Struct):
     failed: bool = False
     outcome: str = ""
     undone: str = ""
-    """Why its latest amendment did not settle."""
+    """Why its latest amendment was undone, if it was."""
     restores: int = 0
     """If it or its amendment failed after disturbing service: the generation that came back."""
     stopped_at: float = 0

@@ -38,7 +38,7 @@ def lacks(state: State, mark: Mark) -> bool:
 
 
 class Marks:
-    """One leader's check of its log."""
+    """One leader's check that its log has lost no commit. Make it before the term begins."""
 
     def __init__(self, journal: Journal, chance: random.Random) -> None:
         """Make it before the leader's term begins."""
@@ -74,7 +74,7 @@ class Marks:
             self._earlier_runs = set()  # Nodes that ran on may have missed what was lost.
 
     def awaits_holders(self, fleet: Fleet) -> bool:
-        """A log that is on no node started without asking the holders, who may only be late."""
+        """Whether the log lacks a mark but was never on a node, so holders may yet come."""
         is_behind = self._journal.state.halted.startswith(LACKS) and not self._has_lost_copies
         return is_behind and fleet.holders == (LOADER,)
 
@@ -91,7 +91,7 @@ class Marks:
         return self._is_vouched or are_enough
 
     def _has_run_on(self, node: Node) -> bool:
-        """A loader that is in doubt journals a process too, but gives it no assignment."""
+        """Whether the node's process is from before this term, and had an assignment then."""
         run = node.hello.incarnation
         joined_at = self._journal.state.runs_joined_at.get(run, 0)
         return run in self._earlier_runs and bool(node.known and node.known.sequence >= joined_at)
@@ -125,7 +125,7 @@ def only_retiring(known: Assignment) -> Assignment:
 
 
 def end_earlier_keys(journal: Journal, fleet: Fleet, signer: Signer) -> None:
-    """A rotation under way has two keys, and another loader may yet sign with either."""
+    """Journal the nodes that have joined under the present keys, which ends the earlier ones."""
     if signer.earlier:
         signers, heard = signer.signers, journal.state.heard_under
         names = ((node.role, node.name) for node in fleet.joined())
@@ -134,7 +134,7 @@ def end_earlier_keys(journal: Journal, fleet: Fleet, signer: Signer) -> None:
 
 
 def _merge_ring(journal: Journal, at: RingId, theirs: Ring, states: dict[str, RingState]) -> None:
-    """A ring's state and placement only rise, so the higher of two views is the newer."""
+    """Take the node's state and placement of a ring if they are higher, since both only rise."""
     live = journal.state.live.get(at.generation)
     ring = live.rings.get(at.ring) if live else None
     if not ring or ring.id.unplaced != at.unplaced or ring.state == RingState.RETIRED:

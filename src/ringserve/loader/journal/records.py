@@ -26,7 +26,7 @@ class TermBegan(Struct, frozen=True, tag=True):
 
 
 class NodesHeard(Struct, frozen=True, tag=True):
-    """The log has all that these nodes know under the loader's keys from before `signers`."""
+    """These nodes have joined under `signers`, so no earlier key is believed from them again."""
 
     signers: tuple[bytes, ...]
     nodes: tuple[tuple[NodeRole, str], ...]
@@ -150,7 +150,7 @@ class Silenced(Struct, frozen=True, tag=True):
 
     rings: tuple[tuple[int, str], ...]
     gateways: tuple[str, ...] = ()
-    """Nor can a ring that the store has lost, through these."""
+    """Gateways that can no longer answer from a ring which a recovery knew nothing of."""
 
 
 class Waited(Struct, frozen=True, tag=True):
@@ -180,7 +180,7 @@ class NodeLeft(Struct, frozen=True, tag=True):
     former: bool = False
     """Only the machines that had the name before have gone."""
     stopped: bool = False
-    """A gateway has said so itself, and will not restart from its memo."""
+    """The gateway stopped cleanly, and will not restart from its memo."""
 
 
 class RunsNoted(Struct, frozen=True, tag=True):

@@ -29,13 +29,13 @@ from ringserve.protocol.plan.schema import Plan
 from ringserve.system.errors import RingserveError
 
 SEQUENCES_PER_S = 1000
-"""No journal gains entries faster than this for long."""
+"""An upper bound on entries a second, so that a recovery can skip past every lost one."""
 KEPT_NOTHING = "kept no generation"
 NOT_HALTED = "the store is not halted, so there is nothing to recover"
 
 
 def unload(review: Review, request: operator.Unload) -> operator.Unloaded | operator.Progress:
-    """No assignment leaves, so a node confirms by joining again with the tombstone."""
+    """`unload` while halted. No assignment is sent, so a node confirms by joining again."""
     generation = request.generation
     if not review.state.tombstones.covers_generation(generation):
         guard(review, request, generation)
@@ -59,7 +59,7 @@ def unload(review: Review, request: operator.Unload) -> operator.Unloaded | oper
 
 
 def forget(review: Review, request: operator.Forget) -> operator.Done:
-    """Even a host that a ring uses, since no load can replace it while the loader waits for it."""
+    """`forget` while halted or without copies. It takes even a host that a ring uses."""
     role, name = request.role, request.name
     guard(review, request)
     if name in review.fleet.nodes[role]:
@@ -99,7 +99,7 @@ def known_loads(review: Review, rows: tuple[operator.LoadRow, ...]) -> tuple[ope
 
 
 def outage(review: Review) -> Iterator[operator.Problem]:
-    """By the nodes' word alone, since a halted journal may lack the rings that serve."""
+    """Report an outage from the nodes' statuses alone, since the journal may lack their rings."""
     gateways = review.fleet.gateways.values()
     reports = (report for node in review.fleet.agents.values() for report in node.reports.values())
     if any(report.healthy for report in reports):
@@ -112,7 +112,7 @@ def outage(review: Review) -> Iterator[operator.Problem]:
 
 
 def guard(review: Review, change: operator.Change, of_generation: int = 0) -> None:
-    """The journal may be old, so `if_generation` is judged by what the nodes hold too."""
+    """Check `if_generation` against the nodes' loads too, since the journal may be old."""
     if change.if_generation is not None:
         found = [*(live.load for live in review.state.live.values()), *_later(review)]
         names = {load.generation: load.plan.name for load in found}
@@ -154,7 +154,7 @@ def _check_plan(review: Review, plan: Plan, offered: operator.Offer) -> None:
 
 
 def _roster(review: Review, role: NodeRole) -> set[str]:
-    """The journal's and the newest gateway's, but for those forgotten during the halt."""
+    """The nodes that the journal or the newest gateway knows, less those forgotten in the halt."""
     state = review.state
     held = (node.known for node in review.fleet.gateways.values() if node.known)
     newest = max(held, key=lambda known: (known.term, known.sequence), default=None)
@@ -275,12 +275,12 @@ def _drop_ways_back(review: Review, *, start_empty: bool) -> None:
 
 
 def condition(if_generation: int | None) -> str:
-    """How a recovery's entry in the history ends, by which a repeat of it is known."""
+    """The suffix of a recovery's event, by which the command recognises its own repeat."""
     return "" if if_generation is None else f", with --if-generation {if_generation}"
 
 
 def _enrol(review: Review, role: NodeRole, names: tuple[str, ...]) -> None:
-    """An absent gateway may still answer from old rings, so later loads must fence it."""
+    """Make these the role's nodes. Later loads must fence even a gateway that is absent now."""
     roster = review.state.roster(role)
     for name in sorted(roster.keys() - set(names)):
         review.journal.write(records.NodeLeft(role, name))

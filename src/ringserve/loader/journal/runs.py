@@ -27,7 +27,7 @@ def begin(journal: Journal, number: int, role: str, name: str) -> None:
 
 
 def drop(journal: Journal, fleet: Fleet, numbers: Iterable[int]) -> None:
-    """One that is still in touch stays, though it was written off, since it may get more work."""
+    """Remove ended runs. One that is connected stays even if written off, since it may get work."""
     joined = {node.hello.incarnation for node in fleet.joined()}
     if gone := tuple(n for n in numbers if n in journal.state.runs and n not in joined):
         journal.write(records.RunsNoted((), gone))

@@ -42,7 +42,7 @@ class State(Struct):
     """The index of the log's last record in each term after `forgiven_term`, oldest first."""
     forgiven_term: int = 0
     heard_under: dict[tuple[records.NodeRole, str], tuple[bytes, ...]] = {}
-    """The keys in each name's last `NodesHeard`. They stay, or a thief could leave and join."""
+    """The keys in each node's last `NodesHeard`. They stay, or a thief could leave and join."""
     intents: dict[int, Intent] = {}
     """One for each model, oldest first. The key is its lineage: the model's first generation. A
     name would not do, since `load --replace` can fail and go back to the old name."""
@@ -62,9 +62,9 @@ class State(Struct):
     gateways: dict[str, str] = {}
     """The address of every node that has joined, and not left."""
     gateways_unfenced: frozenset[str] = frozenset()
-    """Those that may still use a ring of which the last recovery knew nothing."""
+    """Gateways that may still use a ring of which the last recovery knew nothing."""
     gateways_new: frozenset[str] = frozenset()
-    """Those that joined with no memory during this halt, under a name that the journal lacked."""
+    """Gateways that joined with no memory during this halt, under a name new to the journal."""
     recovery_waits: int = 0
     """The `Waited` records since that recovery."""
     sources: dict[tuple[NodeRole, str], str] = {}
@@ -368,7 +368,7 @@ class State(Struct):
             self._note_stand_ins(ring)
 
     def _note_stand_ins(self, ring: LiveRing) -> None:
-        """A plan may give a lost host's stages to another standby than the one that took them."""
+        """Note which standby has a lost host's stages now, since a new plan may choose another."""
         live = self.live[ring.id.generation]
         for written in live.target.written.rings if self.given_up and self.is_wanted(live) else ():
             if written.name == ring.name:
@@ -442,7 +442,7 @@ class State(Struct):
                 ring.strays |= {(role, name)}
 
     def _drop_move(self, ring: LiveRing, but_for: tuple[str, ...] = ()) -> None:
-        """The hosts of a move that is not made may have started its stages."""
+        """Cancel the ring's move, and note that its hosts may have started stages."""
         if ring.move and ring.state.has_stages:
             for host in sorted(set(ring.move.hosts) - set(ring.hosts) - set(but_for)):
                 self.leftovers.setdefault(host, {})[ring.id.generation] = self.sequence
@@ -543,7 +543,7 @@ class State(Struct):
         self.recent[live.generation] = live
 
     def _forget_old_loads(self) -> None:
-        """Failed tries must not push out the last good load, nor good loads the last try."""
+        """Keep the last `KEPT_PLANS` ended loads, and as many of those that served."""
         ended = sorted(self.recent)
         served = [g for g in ended if self.recent[g].has_served]
         kept = {*ended[-KEPT_PLANS:], *served[-KEPT_PLANS:]}

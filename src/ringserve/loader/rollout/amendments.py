@@ -33,7 +33,7 @@ def amended(state: State, plan: Plan) -> LiveLoad:
 
 
 def verify_folder(review: Review, request: operator.Amend, link: int) -> Progress | None:
-    """Running stages read a model's new folder only when they next start, which is too late."""
+    """Have the nodes check a model's new folder now. Stages read it only at their next start."""
     live = amended(review.state, request.plan)
     pin = request.pin
     if live.load.plan.model == request.plan.model:
@@ -133,7 +133,7 @@ def _check_settings(live: LiveLoad, plan: Plan, pin: Pin) -> None:
 def _change_all_but_hosts(
     review: Review, request: operator.Amend, live: LiveLoad, plan: Plan
 ) -> bool:
-    """A running ring's hosts follow once its move is made. Return whether anything changed."""
+    """Journal the amendment but for its moves, and return whether anything changed."""
     running = {name: ring.ring.stage_hosts for name, ring in live.standing().items()}
     unmoved = (ring.placed_on(running.get(ring.name, ring.stage_hosts)) for ring in plan.rings)
     plan, before = replace(plan, rings=tuple(unmoved)), live.load.plan

@@ -106,7 +106,7 @@ class LoadChecks:
             self.errors.setdefault(ring, f"gave up after {limit}: {why}")
 
     def _fail(self, error: str, ring: RingId | None, *source: Hashable) -> None:
-        """Note a node's failure. One from before the command counts once it has been retried."""
+        """Record a node's error. One that is older than the command counts only after a retry."""
         failing_s = self.obstacle_s("failing", ring, *source)
         if failing_s < self._tried_s or self._tried_s >= min(RETRIED_S, self.limit_s):
             self.errors.setdefault(ring, error)
@@ -119,7 +119,7 @@ class LoadChecks:
 
     @cached_property
     def _fetched(self) -> bool:
-        """A load with no way back starts what it can, and each stage waits for its own bytes."""
+        """Whether stages may start. A load with no fallback starts them during its fetch."""
         hosts = dict.fromkeys(host for ring in self.live.planned() for host in ring.hosts)
         agents = [self.fleet.agents[host] for host in hosts if host in self.fleet.agents]
         gateways = (g for g in self.fleet.gateways.values() if self.live.generation in g.fetching)
@@ -153,13 +153,13 @@ class LoadChecks:
         return False
 
     def _can_wait(self, ring: LiveRing) -> bool:
-        """Whether clients lose nothing by it, since what the ring replaces serves as before."""
+        """Whether the ring can wait for staging at no cost, since its predecessor serves."""
         broken = self._undisturbed
         return not broken.get(ring.name, all(broken.values()))
 
     @cached_property
     def _undisturbed(self) -> dict[str, bool]:
-        """Whether each old ring is broken. It is empty in a rollback, or once one has stopped."""
+        """Whether each old ring is broken. Empty in a rollback, or once one has stopped."""
         good = self.state.intent(self.live).good
         if not (self.can_fail and good) or has_stopped(self.state, good):
             return {}
@@ -224,13 +224,13 @@ class LoadChecks:
         return False
 
     def _awaits_answers(self, ring: LiveRing) -> bool:
-        """As in a drain, only `drain_s` limits the wait for answers."""
+        """Whether a stage waits for running answers to free memory. Only `drain_s` limits that."""
         if not any(stage and stage.awaits_answers for stage in self.fleet.stages(ring)):
             return False
         return self.obstacle_s("answers", ring.id) < self.live.load.plan.reload.drain_limit_s
 
     def unhealthy(self, ring: LiveRing) -> None:
-        """All serving rings share one deadline, since they may break by turns."""
+        """Note a broken serving ring. All share one deadline, since they may break by turns."""
         self.wait(f"{ring.id}: {trouble(self.fleet, ring)}", "health")
 
     @cached_property
@@ -240,7 +240,7 @@ class LoadChecks:
         return [ring for ring in self.state.answering(self.live.lineage) if ring.id not in own]
 
     def _nobody_to_try(self) -> str:
-        """Only a load that puts no working weights at risk goes without its trials."""
+        """Why no trial can run, if the load needs one. It does if it replaces working weights."""
         good = self.state.intent(self.live).good
         replaces = self._others or (good and good.generation != self.live.generation)
         return trials.nobody_to_try(self.review) if replaces else ""
@@ -304,7 +304,7 @@ class LoadChecks:
         return self.obstacle_s("last", ring) >= LAST_TRIALS_S
 
     def _standbys_ready(self, ring: LiveRing) -> bool:
-        """A standby that is silent, cut off, slow or unable to fetch holds no load up."""
+        """Whether the standbys are verified. A silent, cut-off or slow one is not awaited."""
         checks = self.review.standby_checks.get(self.live.generation)
         checked_before = self.swaps and self.live.load.follows
         if not self.can_fail or (checked_before and ring.state.has_stages):

@@ -22,7 +22,7 @@ from ringserve.protocol.fence import RingId
 REJOIN_S = 5.0
 """The time that a client has to turn up at another gateway, and a stopped agent to start again."""
 UNHEARD_S = 180.0
-"""For a head and a gateway that are both silent. They may be destroyed, or may be serving on."""
+"""How long to wait if a head and a gateway are both silent, since the pair may still serve."""
 
 
 def watch(review: Review) -> None:
@@ -56,7 +56,7 @@ def _drain(review: Review, ring: LiveRing) -> Drain:
 
 
 def _users(review: Review, ring: LiveRing) -> list[Node]:
-    """The gateways that need it. One that has not heard of a move names the placement before."""
+    """The gateways with requests for the ring, also under a placement from before a move."""
     at = ring.id
     is_in_force = ring is review.state.live[at.generation].rings[at.ring]
 
@@ -78,7 +78,7 @@ def advance(review: Review) -> None:
 
 
 def note_idle_rings(review: Review) -> None:
-    """From then on a resting ring's hosts may be switched off, and no standby takes over."""
+    """Journal the drained rings whose answers have ended. Their hosts may then be switched off."""
     state = review.state
     resting = (ring for ring in state.rings() if not ring.idle and state.rests(ring))
     if idle := [ring.id for ring in resting if _is_finished(review, ring, state.rested_at)]:
@@ -126,7 +126,7 @@ def _has_silent_gateway(review: Review) -> bool:
 
 
 def _may_work_unheard(review: Review, ring: LiveRing) -> bool:
-    """A stage without a lease shows that no row gets round, whatever a silent head does."""
+    """Whether a silent head may still be serving. Not if any stage has lost its lease."""
     stages = filter(None, review.fleet.stages(ring))
     return not review.fleet.report(ring) and all(stage.state == "ready" for stage in stages)
 
@@ -155,7 +155,7 @@ def drained_s(review: Review, ring: LiveRing) -> float:
 
 
 def limit_s(state: State, ring: LiveRing) -> float:
-    """The hard limit of its model's wanted plan. A canary has its own, until a load follows it."""
+    """The `drain_s` that applies: the wanted plan's, or a canary's own until a load follows it."""
     live, intent = state.live[ring.id.generation], state.intent(ring)
     ruling = intent.newest if live.held else intent.want
     is_older = live.held and ruling and ruling.generation < live.generation

@@ -100,13 +100,13 @@ def undoes(state: State, lineage: int, plan: Plan, share: float | None = None) -
 
 
 def _label_of(state: State, pin: Pin) -> str:
-    """A load that changes only the plan keeps the name of its weights."""
+    """The label of a live load with the same weights, which a change of plan inherits."""
     loads = (live.load for live in reversed(state.live.values()))
     return next((load.label for load in loads if same_weights(load.pin, pin)), "")
 
 
 def _check_label(label: str) -> None:
-    """It goes into an HTTP header as it is."""
+    """Refuse a label that could not go into an HTTP header as it is."""
     is_plain = label.isascii() and label.isprintable() and label == label.strip()
     if len(label) > MAX_LABEL_CHARACTERS or not is_plain:
         raise RingserveError(
@@ -162,7 +162,7 @@ def check_rings(plan: Plan) -> None:
 
 
 def check_undrained(review: Review, lineage: int, plan: Plan) -> None:
-    """A plan that can answer nobody must not take the place of one that can."""
+    """Refuse a plan whose rings are all drained, while the model has a ring that is not."""
     rings = review.state.rings(lineage)
     in_use = (ring for ring in map(review.see, rings) if not (ring.held or ring.drained))
     if not review.undrained(plan).rings and any(r.state <= RingState.SERVING for r in in_use):
@@ -188,7 +188,7 @@ def saved_with(state: State, load_id: int) -> int:
 
 
 def _is_ahead_of_the_clock(review: Review) -> bool:
-    """A recovery numbers on from the Unix time, so it would repeat a number that had run ahead."""
+    """Whether the next number has passed the Unix time. A recovery could repeat it, so it waits."""
     return 0 < review.state.next_generation - review.journal.unix_time < CLOCK_LEAD_S
 
 
@@ -214,14 +214,14 @@ def _join(review: Review, request: operator.Save, live: LiveLoad) -> Saved:
 
 
 def _note_join(review: Review, request: Change, live: LiveLoad) -> None:
-    """After a later change, a repeat of this request would otherwise make a new load."""
+    """Journal which load the request joined, so that its repeat never makes a new one."""
     try_again(review, live)
     if request.change_id:
         review.journal.write(records.ChangeBegan(request.change_id, live.generation))
 
 
 def _await_rest(review: Review, lineage: int, request: operator.Save) -> Progress | None:
-    """A canary displaces nothing, so it must not take the room of a change that is under way."""
+    """Make a canary wait for the change under way, whose room it would otherwise take."""
     state = review.state
     intent = state.intents[lineage]
     assert intent.want
@@ -340,7 +340,7 @@ def way_back(state: State, lineage: int) -> LiveLoad | None:
 
 
 def _origin(state: State, earlier: LiveLoad) -> LiveLoad:
-    """A rollback to the current rollback is named after the load that both bring back."""
+    """The load that a rollback is named after. For the current rollback, that is its source."""
     return (state.load(earlier.load.rolls_back) if state.is_wanted(earlier) else None) or earlier
 
 
@@ -506,7 +506,7 @@ def abort(review: Review, request: operator.Abort) -> Unloaded | Progress:
 
 
 def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
-    """A number that the journal does not know is retired too: an absent node may be running it."""
+    """Retire a generation, even an unknown one, since an absent node may be running it."""
     state = review.state
     generation = request.generation
     if not 1 <= generation <= LARGEST:

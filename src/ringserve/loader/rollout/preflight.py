@@ -85,7 +85,7 @@ def ask(
 def ask_standby(
     review: Review, purpose: Hashable, plan: Plan, pin: Pin, agent: Node
 ) -> Verified | None:
-    """A standby may have to take any stage of the rings that name it."""
+    """Have a standby verify the weights of every stage in the rings that name it."""
 
     def question() -> Verify:
         rings = [ring for ring in plan.rings if agent.name in ring.standby]
@@ -99,7 +99,7 @@ def ask_standby(
 def ask_standby_links(
     review: Review, purpose: Hashable, plan: Plan, pin: Pin, standby: Node
 ) -> Findings:
-    """A standby may have to dial any host of its rings, and be dialled by those or a gateway."""
+    """Test the links both ways between a standby and its rings' hosts, and from each gateway."""
     fleet = review.fleet
     hosts = {host: None for r in plan.rings if standby.name in r.standby for host in r.hosts}
     no_stages = replace(plan, rings=())
@@ -115,7 +115,7 @@ def ask_standby_links(
 
 
 def can_dial(review: Review, purpose: Hashable, load: Load, node: Node, host: str) -> bool | None:
-    """None until the node has tried."""
+    """Whether the node can dial the host, or None until it has tried."""
     question = partial(_question, review, replace(load.plan, rings=()), load.pin, [host])
     answer = review.verify((purpose, host), node, question)
     return not answer.unreachable if answer else None

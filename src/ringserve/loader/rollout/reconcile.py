@@ -149,7 +149,7 @@ class _Rollout:
         own = [r for r in rings if r.generation == target.generation and room.is_wanted(r)]
         serving = [r for r in rings if r.state == RingState.SERVING and r.held == self.held]
         self.old = [ring for ring in serving if not room.is_wanted(ring)]
-        """What it is to replace. For a canary, that is only what an amendment has removed."""
+        """The serving rings to replace. For a canary, only those that an amendment removed."""
         good = intent.good
         amends = self.pending and good and good.generation == target.generation
         self.kept = set(good.ring_names) if good and amends else set()
@@ -160,7 +160,7 @@ class _Rollout:
         excused = {ring.id for ring in dead[: reload.dead_rings]}
         excused |= {ring.id for ring in own if ring.dead and ring.drained}
         self.own = [ring for ring in own if ring.id not in excused] or own
-        """Its rings, but for those that it may go on without."""
+        """Its rings, less the dead ones that `dead_rings` or a drain lets it go on without."""
         self.undrained = [ring for ring in own if not ring.drained]
         self.width = reload.rings_at_a_time or (1 if target.swaps else len(own))
         if not (self.pending or self.held or target.swaps):
@@ -212,7 +212,7 @@ class _Rollout:
         return False
 
     def _canary_rings(self) -> list[Seen]:
-        """Those that may have a turn while it is held."""
+        """The rings on which a canary may run: those not drained, or else all."""
         return [ring for ring in self.own if not ring.drained] or self.own
 
     def _fills_its_turns(self, rings: list[Seen]) -> bool:
@@ -228,7 +228,7 @@ class _Rollout:
         return self._fills_its_turns(serving) and (all(proven) if added else any(proven))
 
     def _has_settled_again(self) -> bool:
-        """A rollback to other hosts is `good` from the start, but the layout only once it works."""
+        """Whether a rollback serves in full. It is `good` at once, but `layout` only then."""
         return not self.pending and self._is_whole()
 
     def _starting(self) -> list[Seen]:
@@ -243,7 +243,7 @@ class _Rollout:
         return [ring for ring in waiting if self.checks.cleared(ring)]
 
     def _has_a_turn(self, ring: Seen) -> bool:
-        """Under overlap a turn lasts until the ring's predecessors have gone."""
+        """Whether it counts against `rings_at_a_time`, as it does until its predecessors go."""
         if ring.state == RingState.WAITING or ring.drained:
             return False
         if self.held or ring.state == RingState.PLACING:
@@ -251,7 +251,7 @@ class _Rollout:
         return ring.name not in self.kept and (not ring.healthy or bool(self._predecessors(ring)))
 
     def _must_wait_for_the_rest(self, ready: list[Seen]) -> bool:
-        """Rings that all move at once serve at once, so a load that fails has answered nothing."""
+        """Whether ready rings wait for the rest, so that a failed load has answered nothing."""
         placing = self.within(RingState.PLACING)
         if self.held:
             is_whole = len(ready) == len(placing) and self._fills_its_turns(ready)

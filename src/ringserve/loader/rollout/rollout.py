@@ -85,7 +85,7 @@ def _take(review: Review, lineage: int, step: Step, checks: Mapping[int, LoadChe
 
 
 def _start_next(review: Review, lineage: int, target: Target) -> None:
-    """It is placed as a load of this moment would be, since stages may have moved meanwhile."""
+    """Start the queued load. Place it afresh, since stages may have moved while it waited."""
     journal, intent = review.journal, review.state.intents[lineage]
     try:
         plan, _ = placements.as_placed(review, lineage, target.written)

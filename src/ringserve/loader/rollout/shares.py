@@ -51,7 +51,7 @@ def layers_by_host(
 
 
 def _shared(state: State, backs: dict[int, LiveLoad]) -> list[LiveLoad]:
-    """The live models' other weights that fit in a message, and last the live loads, which win."""
+    """The loads to share out: the rollbacks' weights that fit in a message, then the live loads."""
     shared = list(state.live.values())
     room = MAX_PLANS_BYTES - len(msgpack.encode([each.load.pin for each in shared]))
     for back in backs.values():
@@ -63,7 +63,7 @@ def _shared(state: State, backs: dict[int, LiveLoad]) -> list[LiveLoad]:
 
 
 def _needs(state: State, backs: dict[int, LiveLoad]) -> dict[int, dict[str, set[int]]]:
-    """By generation and host."""
+    """The layers that each host needs, by generation."""
     needs = {
         n: layers_by_host(live, state.hosts_of_others(live.lineage), is_way_back=n in backs)
         for n, live in (backs | state.live).items()
@@ -76,7 +76,7 @@ def _needs(state: State, backs: dict[int, LiveLoad]) -> dict[int, dict[str, set[
 
 
 class _Chains:
-    """One generation's. They have only hosts in contact, so a lost rack leaves no gap in one."""
+    """One generation's chains. Only connected hosts count, so a lost rack leaves no gap."""
 
     def __init__(
         self,

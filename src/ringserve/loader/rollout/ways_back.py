@@ -1,6 +1,6 @@
-"""Keeps an intent's ways back true to the bytes of the weights, which the intent does not know.
+"""Adjusts what `rollback` and a failed load return to, by comparing the loads' weights.
 
-Several generations can have the same weights, as when a load only adds a ring.
+An intent knows only generations, and several can have the same weights, as when a load adds a ring.
 """
 
 from msgspec.structs import replace
@@ -90,7 +90,7 @@ def after_outcome(state: State, before: Intent, after: Intent) -> Intent:
 
 
 def _has_given_way(state: State, good: LiveLoad) -> bool:
-    """Once other weights have served in its place, a return to it is a true rollback."""
+    """Whether other weights have served since `good`, so that a return to it is a true rollback."""
     return any(
         each.has_served and not each.held and not _are_alike(state, number, good.generation)
         for number, each in (state.recent | state.live).items()
@@ -145,7 +145,7 @@ def after_unload(state: State, generation: int) -> dict[int, Intent]:
 
 
 def inherited(state: State, name: str) -> Intent:
-    """A model that is loaded again after its end can still be rolled back to what it had."""
+    """The first intent of a model that is loaded again. It can still roll back to what it had."""
     ended = state.intents.get(models.known(state).get(name, 0), Intent())
     previous = _previous(state, ended)
     return Intent(previous=previous, layout=ended.layout if previous else None)

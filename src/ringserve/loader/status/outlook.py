@@ -32,7 +32,7 @@ class Outlook:
 
 
 def outlook(checks: LoadChecks) -> Outlook:
-    """This also journals that the load is complete, once it is."""
+    """Describe the load's progress. This also journals `LoadCompleted`, once that is true."""
     review, live = checks.review, checks.live
     state = review.state
     rings = live.planned()
@@ -80,7 +80,7 @@ def _takes_all(checks: LoadChecks, going: list[LiveRing]) -> bool:
 
 
 def _is_same_model(one: LiveLoad | LiveRing, other: LiveLoad) -> bool:
-    """A name can pass to a new model while its old one drains."""
+    """Compare by lineage or by name, since a name can pass to a new model while the old drains."""
     return one.lineage == other.lineage or one.model == other.model
 
 
@@ -150,7 +150,7 @@ def _await_silence(checks: LoadChecks, why: str, waits: int) -> None:
 
 
 def _absent_since_recovery(review: Review, live: LiveLoad) -> list[str]:
-    """They may use rings that no journal has. The first load to complete since has fenced all."""
+    """The gateways that may use rings from before the last recovery, until a load fences them."""
     state = review.state
     if not state.recoveries or live.generation <= (recovery := state.recoveries[-1]).at:
         return []

@@ -96,7 +96,7 @@ def _load(fleet: Fleet, live: LiveLoad, outlook: Outlook) -> LoadRow:
 
 
 def _shown(rings: list[LiveRing]) -> Iterable[LiveRing]:
-    """A ring that returns waits for its former self to drain, which has the row until then."""
+    """One row for each ring. While a re-added ring waits, its draining predecessor has the row."""
     shown: dict[tuple[int, str], LiveRing] = {}
     for ring in rings:
         shown.setdefault((ring.id.generation, ring.name), ring)
@@ -320,7 +320,7 @@ def _why_none_answers(review: Review, lineage: int) -> str:
 
 
 def _notes(review: Review) -> Iterator[Problem]:
-    """A change that was undone, and left nothing behind, harms no client."""
+    """Failed loads and amendments that left nothing behind. They are notes, and not problems."""
     state = review.state
     loads = sorted((state.recent | state.live).items())
     for latest in {load.model: load for _, load in loads if load.load.by != BY_LOADER}.values():

@@ -57,7 +57,7 @@ def _moves(review: Review) -> Iterator[Problem]:
 
 
 def _rings_with_no_standby(review: Review) -> Iterator[Problem]:
-    """Only those that have had one. A standby that is free but unfit has a problem of its own."""
+    """Rings that have used up their standbys. A free but unfit standby has a problem of its own."""
     state, spares = review.state, Spares(review.state)
     for ring in state.rings():
         checks = review.standby_checks.get(ring.id.generation)
@@ -73,7 +73,7 @@ def _rings_with_no_standby(review: Review) -> Iterator[Problem]:
 
 
 def _rings_out(review: Review) -> Iterator[Problem]:
-    """Rings that share hosts must stop together in a swap, whatever `rings_at_a_time` says."""
+    """Report a swap that stops more rings than `rings_at_a_time`, as shared hosts can force."""
     for lineage, intent in review.state.intents.items():
         want, layout = intent.want, intent.layout
         if want and layout and want != layout:
