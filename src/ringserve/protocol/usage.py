@@ -116,7 +116,7 @@ class Delivered(Struct, frozen=True, tag=True):
 
 
 class Unjournaled(Struct, frozen=True, tag=True):
-    """A gateway's first word to a head's agent, if it has begun to work with no loader."""
+    """A gateway's first message to a head's agent, if it began to work with no loader."""
 
     since: Time
 

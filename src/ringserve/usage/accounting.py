@@ -1,18 +1,18 @@
-"""Turns dated facts into counts. It is pure: the ledger stores what this decides.
+"""Turns what nodes have logged about a request into its counts. It does no I/O.
 
-A row is (generation, request, choice, position). Here a position has the choice in its high bits
-(see `rows.CHOICE_SHIFT`), and an attempt has rows of one choice. It runs them in order, through its
-ring's layers in order. A stage records a row before passing it on. So "layer `l` has run this
-attempt up to position `end`" also holds for every earlier layer, and that counts the rows of a host
-which lost its records. Each position is credited to the attempt that took it through the most
-layers, and at a tie to the one that began first. Every other run of it is a repeat.
+A *row* is (generation, request, choice, position), with the choice in the position's high bits (see
+`rows.CHOICE_SHIFT`). An *attempt* is one session, which runs one choice's rows in order through its
+ring's layers. A stage records a row before passing it on, so a record at one layer also holds for
+every earlier layer. That counts the rows of a host which lost its records. Each position is
+credited to the attempt that took it through the most layers, and at a tie to the one that began
+first. Every other run of it is a repeat.
 
-Of all the sendings of a request, it is billed the most tokens that a client was sent, and the best
-result. The first sending that got a token settles the cached count: what it found, less what
-other sendings had put there. A head takes off the rows that it remembers, and the rest are taken
-off here. Any run of a position that is billed as cached is a repeat.
+A *sending* is one HTTP request, the first or a resend. The bill has the most tokens that any
+sending delivered, and the best result. The first sending that got a token *settles* the cached
+count: the rows that it found cached, less those that other sendings had put there. Any run of a
+position that is billed as cached is a repeat.
 
-A request's count at any time is a function of the facts dated before then, whatever their order and
+A request's count at any time depends only on the facts dated before then, whatever their order and
 however often they came. A period has the count at its end less the count at its start. So only a
 fact that is dated before a period's end can change it.
 """
@@ -56,7 +56,7 @@ class Attempt(Struct, array_like=True, gc=False):
     start: int
     began: float
     steps: list[tuple[int, int, float]]
-    """Layer, end and date, highest layer first. None follows from another."""
+    """Layer, end and date, highest layer first. Steps that others imply are dropped."""
 
     @property
     def choice(self) -> int:
@@ -120,7 +120,7 @@ class _Added(Struct, kw_only=True, array_like=True, gc=False):
     """As keywords, these fields are stored last. So older details still read."""
 
     settlements: list[Settlement] = []
-    """None outranks another."""
+    """Settlements that another outranks are dropped."""
     born: float = NEVER
     outlived_at: float | None = None
     """From this date it is known as a resend of a request whose details have expired."""
@@ -177,7 +177,7 @@ class Request(_Added, array_like=True, gc=False):
         return self.completion_id + ending * (at < before)
 
     def claims_by(self, before: float) -> list[Claim]:
-        """Some may be dated later."""
+        """The claims to consider at that time. The caller skips those that are dated later."""
         return self.claims
 
     @property
@@ -190,7 +190,7 @@ class Request(_Added, array_like=True, gc=False):
         return RANKED[max(ranks)] if ranks else None
 
     def counts(self, since: float = -math.inf, until: float = math.inf) -> Counts:
-        """What it adds to that period."""
+        """What the request adds to the period between these times."""
         counts = Counts(int)
         self.count_into(counts, until, 1)
         self.count_into(counts, since, -1)
@@ -286,8 +286,8 @@ class Request(_Added, array_like=True, gc=False):
         return {choice: bits ^ (1 << bits.bit_length()) - 1 for choice, bits in ran.items()}
 
     def _not_overtaken(self, known: list[Settlement], before: float) -> list[Settlement]:
-        """Sendings that raced for the first token may reach a ring in any order, and a later one
-        finds the winner's rows. The winner found as much as the earliest attempts skipped."""
+        """Of sendings that raced for the first token, keep those that can have won. A loser finds
+        the winner's rows cached, and the winner found what the earliest attempts skipped."""
         raced = [each for each in known if each.sending is not Sending.RESENT]
         if len(raced) < 2:
             return known
@@ -300,7 +300,7 @@ class Request(_Added, array_like=True, gc=False):
         return [each for each, fit in zip(raced, fits, strict=True) if fit == best]
 
     def _divide(self, choice: int, found: int, began: float, before: float) -> tuple[int, Bits]:
-        """The same for one prompt, of which a sending that `began` then had `found` so much."""
+        """Like `_cached`, for one prompt. A sending that `began` then `found` so many rows."""
         stretches = [
             (each, *stretch) for each in self.attempts for stretch in each.stretches(before)
         ]

@@ -1,12 +1,12 @@
-"""Books stretches of logs in one transaction, together with the positions that they reach.
+"""Books parts of the nodes' usage logs in one transaction, with the positions that they reach.
 
-- A position moves in the same record as the counts, so each entry is booked once, whatever fails.
+- A log's position moves in the same record as the counts, so each entry is booked exactly once.
 - A fact is dated when its request arrived, or at its run's last checkpoint if that is later, and
   never in a closed period.
-- A request's details are read back and its old count taken back, so a repeat changes nothing.
-- Details outlast every run that could repeat them (see `expiry`), unless that run was written off.
-  They are then `spared`. Without details a repeat cannot be told from news, so such a fact
-  makes a gap, and adds nothing to a bill.
+- A request's *details* (its `accounting.Request`) are read back and its old count is subtracted, so
+  booking a fact twice changes nothing.
+- Details are kept while any run could repeat them (see `expiry` and `spared`). Without them a
+  repeat cannot be told from a new fact, so such a fact makes a gap, and adds nothing to a bill.
 """
 
 import math
@@ -90,7 +90,7 @@ class _News(msgspec.Struct, gc=False):
     first: float
     latest: float
     born: float
-    """Its birth, or when one of these attempts began if that is earlier."""
+    """When the request was first sent, or when one of these attempts began if that is earlier."""
     ranges: list[tuple[int, str, int, float, int, int, float]] = []
     """As `Request.learn` takes them."""
     claims: list[Claim] = []
@@ -146,7 +146,7 @@ class Booking:
         return Booked({report.run: account.position})
 
     def _account(self, arrival: Arrival, number: int) -> Account:
-        """The journal may have lost or dropped a run, or never have been reached by it."""
+        """The run's account. Make one if the journal has lost, dropped or never had the run."""
         if number not in self._accounts:
             stored = self._stored.get(number) or read_accounts(self._db, [number]).get(number)
             account = stored or new_account(number, arrival.role, arrival.node)
@@ -219,7 +219,7 @@ class Booking:
         return False
 
     def _within_role(self, arrival: Arrival, entry: Entry) -> Entry:
-        """A link's role is proven by its credential. Only a host runs rows."""
+        """Drop what the sender's role cannot know: only a host runs rows."""
         if arrival.role != "agent" and (entry.parts or entry.rings or entry.models):
             entry = replace(entry, parts=(), rings=(), models=())
         if not (entry.left_by or entry.closed):
@@ -440,7 +440,7 @@ class Booking:
         return request
 
     def _count(self, request: Request, generation: int, since: float, sign: int) -> None:
-        """Only the hours from the first new date on can change."""
+        """Add or subtract the request in the hourly totals. No hour before `since` can change."""
         hour = int(since // HOUR_S)
         totals = self._totals[hour, generation, request.tenant]
         while (end := (hour + 1.0) * HOUR_S) <= request.counts_until:

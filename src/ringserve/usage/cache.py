@@ -63,7 +63,7 @@ class Cache:
             pass
 
     async def follow(self) -> NoReturn:
-        """For a loader that does not lead, so that its takeover is quick."""
+        """Keep up with the log while another loader leads, so that a takeover is quick."""
         while True:
             with suppress(StoreError):  # It is tried again, and named once this loader leads.
                 await self.catch_up(leads=False)

@@ -23,7 +23,7 @@ MAX_REQUESTS = 30_000_000
 MIN_RETENTION_S = RESEND_S + LONG_S
 """No details go sooner."""
 AWAITED_S = 35 * DAY_S
-"""A silent run holds details back for as long as its log is kept."""
+"""A silent run delays expiry for this long, which is how long a node keeps its log."""
 MAX_STEP = 5_000_000
 """The most requests that the horizon passes at once, since the store has to count them."""
 AT_ONCE = 2000
@@ -59,7 +59,7 @@ def advance(db: Database, head: Head, now: float, running_since: float = NEVER) 
 
 
 def at_start(db: Database, head: Head, now: float) -> float:
-    """A loader's clock may be wrong at its start, and no gateway takes a horizon back."""
+    """Keep the stored horizon if possible. The clock may be wrong, and no horizon is withdrawn."""
     return head.horizon if 0 < head.horizon <= now else advance(db, head, now)
 
 

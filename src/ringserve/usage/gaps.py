@@ -96,7 +96,7 @@ def add_gap(
 
 
 def losses(db: Database) -> list[Gap]:
-    """Each that is not accepted is a loss of the store."""
+    """Losses of the store, and the accepted gaps of runs that were written off."""
     rows = db.execute("SELECT * FROM usage_losses")
     return [Gap(name, cause, since, until, bool(done)) for name, cause, since, until, done in rows]
 
@@ -114,7 +114,7 @@ def put_loss(db: Database, gap: Gap) -> None:
 
 
 def note_loss(db: Database, head: Head, now: float) -> None:
-    """One gap covers all that was not closed, however often the store is lost meanwhile."""
+    """Record a loss of the store. Until it is accepted, later losses widen the same gap."""
     new = make_gap((LOST, now), LOST, min(head.closed, now), now)
     gap = next((gap for gap in open_losses(db) if gap.cause == LOST), new)
     put_loss(db, replace(gap, until=max(gap.until, now)))
@@ -122,7 +122,7 @@ def note_loss(db: Database, head: Head, now: float) -> None:
 
 
 def rewinds(db: Database) -> list[Gap]:
-    """They say nothing of a total. Each is accepted once, for all of its time."""
+    """The times that a clock ran through twice. They affect only periods that end in them."""
     sql = "SELECT day, since, until FROM usage_gaps WHERE cause = ? ORDER BY day"
     found = [make_gap(row, CLOCK, *row[1:]) for row in db.execute(sql, (CLOCK,))]
     return list(judged(db, found, 0))

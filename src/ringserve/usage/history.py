@@ -129,7 +129,7 @@ class History:
         return bool(records)
 
     def _clear(self) -> None:
-        """The next transaction makes the tables again."""
+        """Drop the cache's tables. The next transaction makes them again."""
         for name in *TABLES, "changes", "records":
             self._db.execute(f"DROP TABLE usage_{name}")
 
@@ -165,7 +165,7 @@ class History:
             return self._unlogged()
 
     def has_promise(self) -> bool:
-        """Whether one of those closes a period or accepts a gap, so that nobody may be told yet."""
+        """Whether an unconfirmed change closes a period or accepts a gap. Report neither yet."""
         with transaction(self._db):
             return bool(self._db.execute("SELECT 1 FROM usage_changes WHERE name IS NULL LIMIT 1"))
 
@@ -213,7 +213,7 @@ class History:
         return int(release)
 
     def confirm(self, draft: Draft, first: int, last: int, digest: bytes) -> None:
-        """Take the indexes of its first and last parts, and the last one's digest."""
+        """Note that the log has confirmed the draft, as records `first` to `last`."""
         with transaction(self._db):
             self._db.execute("DELETE FROM usage_changes WHERE rowid <= ?", (draft.last_change,))
             self._note(first, last, digest, len(draft.data), draft.release)

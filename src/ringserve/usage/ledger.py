@@ -1,4 +1,4 @@
-"""What is done to the ledger. Every method blocks, and is one transaction on its cache."""
+"""The ledger's operations. Every method blocks, and is one transaction on the SQLite cache."""
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -27,7 +27,7 @@ class Journaled:
 class Ledger:
     def __init__(self, db: Database) -> None:
         self.latest_checkpoint = 0.0
-        """Of those that it has read. One in the future shows that a faster clock has led."""
+        """The latest checkpoint read. One in the future shows that a faster clock has led."""
         self._db = db
 
     def open(self, now: float) -> float:

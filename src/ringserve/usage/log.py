@@ -48,10 +48,10 @@ MAX_HELD_BYTES = 16 << 20
 RUN_FOLDER = re.compile(r"\d{10}-\d+(\.\w+)?")
 """Its place in order, its run, and until it is closed, the page cache that it was written in."""
 WITH_ROSTER = "_3"
-"""It ends the name of an unclosed run that kept its records in memory."""
+"""The suffix of an unclosed run's folder, if the run kept its records in `/dev/shm`."""
 SEGMENT_NAME = "[0-9]" * 20 + ".segment"
 HARMLESS = {"reserve", "room", "inherit", "leftovers", "map", "read"}
-"""What may fail, and be tried again, with nothing lost."""
+"""The operations that may fail and be retried with no entry lost."""
 LENGTH = struct.Struct("<I")
 OLD_STATE = struct.Struct("<40x?36s")
 """Before 0.5.0: whether the agent synced its records as it stopped, and its `page_cache_id`."""
@@ -121,7 +121,7 @@ class Log:
         self.lost_through = 0
         """The end of the last stretch that was given up."""
         self.errors: dict[str, OSError] = {}
-        """By what was tried. Each stays until the same thing succeeds."""
+        """By operation. Each stays until the same operation succeeds."""
         self.ends: dict[int, int] = {}
         """The length of each earlier run's log, oldest first."""
         self.unclosed: dict[Path, Closed] = {}
@@ -146,7 +146,7 @@ class Log:
 
     @property
     def knows_the_dead(self) -> bool:
-        """Whether `unclosed` has every run that has left anything."""
+        """Whether `unclosed` lists every earlier run that did not close its log."""
         return self._unread is not None and not any(path.suffix for path in self._unread)
 
     def look_back(self) -> None:
@@ -173,7 +173,7 @@ class Log:
                 raise errors[0]
 
     def _inherit(self, path: Path) -> None:
-        """It changes nothing here unless it succeeds."""
+        """Take over an earlier run's log. If this raises, it has changed no attribute."""
         run = int(path.stem.partition("-")[2])
         end = 0
         segments = []
@@ -209,7 +209,7 @@ class Log:
                 raise error
 
     def mark_closed(self) -> None:
-        """Once this run's log durably says that the earlier ones are closed."""
+        """Rename the earlier runs' folders, once this log durably says that they are closed."""
         for path in self.unclosed:
             with suppress(OSError):
                 if path.is_file():
@@ -276,7 +276,7 @@ class Log:
             segment.written_at = time.time()
 
     def sync(self) -> int | OSError:
-        """Give the result to `note_synced`."""
+        """Sync the log, and return the position reached or the error, for `note_synced`."""
         if self._file is None or not self._held:
             return 0
         end = self._segments[-1].end
@@ -320,7 +320,7 @@ class Log:
         return self._begin_segment()
 
     def _begin_segment(self) -> bool:
-        """It takes over what is not yet durable. On a full disk the present one goes on."""
+        """Start a segment with the unsynced entries. On a full disk the present one goes on."""
         start = self.synced
         path = self._own / f"{start:020d}.segment"
         previous = self._file
@@ -350,7 +350,7 @@ class Log:
         return self._file != previous
 
     def _trim(self, booked: dict[int, int], now: float) -> None:
-        """An age counts only if the loader's clock, `now`, roughly agrees with this machine's."""
+        """Delete segments that are too many, or booked and old by both `now` and our clock."""
         expires = min(time.time(), now + DAY_S) - self._kept_s
         size = sum(each.end - each.start for each in self._segments)
         while len(self._segments) > 1:
@@ -433,7 +433,7 @@ def _setting(name: str, default: float) -> float:
 
 
 def _anchor_ns(folder: Path) -> int:
-    """No copy keeps a file's change time."""
+    """Identifies this very folder, by a change time that no copy of it keeps."""
     anchor = folder / "anchor"
     if not anchor.exists():
         anchor.touch()

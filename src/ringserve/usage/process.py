@@ -52,7 +52,7 @@ class Turn(Struct, frozen=True, tag=True):
 
 
 class _Heir(Struct, frozen=True):
-    """What a process that was not forked must be told."""
+    """What a restarted ledger process reads from its standard input."""
 
     parent: int
     cluster: bytes
@@ -121,7 +121,7 @@ class LedgerProcess:
             self._begin_turn(self._leader, self._turn.excuse)
 
     def _start_heir(self) -> None:
-        """A fresh interpreter, since the loader has threads by now."""
+        """Restart the ledger as a new interpreter, since a process with threads cannot fork."""
         self._channel.close()
         self._door.close()
         channel, door = self._make_sockets()
@@ -176,7 +176,7 @@ class LedgerProcess:
         return bool(os.waitpid(self._pid, os.WNOHANG)[0])
 
     async def _watch(self) -> NoReturn:
-        """This counts its own sleeps, so that a pause of the loader is not the ledger's silence."""
+        """Report a silent ledger. Sleeps are counted, so a pause of the loader is no silence."""
         while True:
             await asyncio.sleep(1)
             self._silent_s = self._silent_s + 1 if self._leader else 0
@@ -212,7 +212,7 @@ class _Door(socket.socket):
 
 
 class _Spell:
-    """One spell of the loader's lead. It ends with all its links."""
+    """The ledger's service for one term of the loader. It ends with all its links."""
 
     def __init__(self, cache: Cache, view: LoaderView, tasks: asyncio.TaskGroup) -> None:
         self.view = view
@@ -297,7 +297,7 @@ class _Ledger:
 
 
 async def _end_once_lost(cache: Cache) -> NoReturn:
-    """The loader kills a ledger whose link has closed, so the cause is logged before that."""
+    """Exit once the cache is lost. Flush the logs first, since the loader then kills us."""
     await cache.is_lost.wait()
     logging.shutdown()
     os._exit(0)

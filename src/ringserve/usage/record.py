@@ -145,7 +145,7 @@ class Record:
             self._map.close()
 
     def close(self) -> None:
-        """This frees its lock, so that the next agent can give it up."""
+        """Free the record's lock, so that the next agent can log and delete it."""
         self._map.close()
 
     def add(self, table: Table) -> None:

@@ -72,7 +72,7 @@ class Reporter:
         self.streams = Streams(path_of(disk.memory, identity.incarnation))
         self._writer = Worker(self._scribe.close)
         self._syncer = Worker(lambda: None)
-        """Apart, so that a delivery is written without waiting for a sync."""
+        """A second thread, so that a delivery is written without waiting for a sync."""
         self._waiting: deque[tuple[Delivery, int | None]] = deque()
         self._unsynced: deque[int] = deque()
         """The slots of requests whose ends are logged. Storage may yet drop those in silence."""
@@ -95,7 +95,7 @@ class Reporter:
         return 0 if self._ahead_s is None else clock.now() + self._ahead_s
 
     def begin_unjournaled(self, now: float) -> bool:
-        """See the scribe's. It blocks, so it is for a node's start."""
+        """See `Scribe.begin_unjournaled`. It blocks, so call it only as the node starts."""
         return self._scribe.begin_unjournaled(now)
 
     def serves(self, run: int, name: str, since: float) -> None:
@@ -129,7 +129,7 @@ class Reporter:
             self.close(returns.reader.path)
 
     def passed(self, client: int, delivery: Delivery, *, is_last: bool) -> None:
-        """Take a gateway's word at a request's first token or end, before its client hears."""
+        """Record a request's first token or its end, before the gateway tells the client."""
         self.streams.put(client, delivery)
         if not self._noted_streams or self.streams.error:
             self._writer.begin(self._noting_streams(in_use=True))
@@ -255,7 +255,7 @@ class Reporter:
             sending.cancel()
 
     async def _send(self, link: Link, replies: asyncio.Queue[Booked]) -> NoReturn:
-        """One report is under way at a time."""
+        """Send the log to the ledger, one report at a time."""
         collected = 0.0
         while True:
             await self._writer.call(partial(self._scribe.take, await replies.get()))

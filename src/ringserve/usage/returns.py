@@ -24,7 +24,7 @@ class Returns:
         self._waited_bytes = 0
 
     def add(self, tables: Iterable[bytes]) -> None:
-        """No batch may be left out, or the record would give a session a later start."""
+        """Record these batches. Skipping one would give a session too late a start."""
         if self._record is None:
             if self._waited_bytes > MAX_WAITING_BYTES:
                 return

@@ -44,14 +44,14 @@ class Account(msgspec.Struct, array_like=True):
     """At its last checkpoint, it had yet to close an earlier run on its disk."""
 
     def note_work(self, at: float = 0) -> None:
-        """After a loss of the journal, a run's log is older than the journal's word of it."""
+        """Note that the log shows work at this time, which may precede what the journal says."""
         if self.run.since == NEVER:
             self.run, self.first_at = replace(self.run, since=0), at
         elif 0 < at < self.run.since:
             self.run = replace(self.run, since=at)
 
     def seal(self, closed: float) -> None:
-        """Call it before any change."""
+        """Note that the closed periods have no gap of this run. Call it before any change."""
         if not self.gap(closed):
             self.sealed = closed
 
@@ -73,7 +73,7 @@ class Account(msgspec.Struct, array_like=True):
 
     @property
     def is_finished(self) -> bool:
-        """The journal need not follow it. A written-off host may work until it leaves its rings."""
+        """Whether the journal may drop the run. A written-off host may work while in a ring."""
         is_in_ring = self.run.role == "agent" and self.run.idle_since == NEVER and not self.is_dead
         return self.whole or (self.is_settled and not is_in_ring)
 
@@ -83,7 +83,7 @@ class Account(msgspec.Struct, array_like=True):
 
     @property
     def is_dead(self) -> bool:
-        """A run that has reported since it was taken for dead was not."""
+        """Whether the run has ended. One that has reported since it was taken for dead has not."""
         return self.booked_through <= self.ended_at < NEVER
 
     def replaces(self, other: "Account") -> bool:
@@ -122,7 +122,7 @@ class Account(msgspec.Struct, array_like=True):
         return make_gap((*key, self.write_offs) if self.write_offs else key, cause, since, until)
 
     def spells(self, gap: Gap) -> list[Gap]:
-        """Its gap as it is to be stored. A period may have closed while the run had no ring."""
+        """Split the gap around the time in which the run had no ring, for storing."""
         rest_began, rest_ended = self._rest
         if gap.since < rest_began and rest_ended < gap.until:
             before = make_gap((gap.id, rest_began), gap.cause, gap.since, rest_began)
@@ -147,7 +147,7 @@ decode_account = msgspec.msgpack.Decoder(Account).decode
 
 
 def read_accounts(db: Database, numbers: Iterable[int] | None = None) -> dict[int, Account]:
-    """With no `numbers`, all that are not settled."""
+    """The accounts of these runs, or with no `numbers`, all that are not settled."""
     sql = "SELECT run, state FROM usage_accounts WHERE "
     rows = db.execute(sql + "settled = 0") if numbers is None else db.among(sql + "run", numbers)
     return {number: decode_account(state) for number, state in sorted(rows)}

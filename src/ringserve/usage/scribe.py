@@ -59,7 +59,7 @@ class Scribe:
         self.collected = 0.0
         """The newest `Collect` whose answer is in the log."""
         self.clock_went_back = False
-        """The loader has said so."""
+        """Whether the loader has said that an earlier loader's clock was ahead of its own."""
         self._run = run
         self._folder = state_dir / "usage"
         self.log = Log(self._folder / "log", name, run, disk)
@@ -71,7 +71,7 @@ class Scribe:
         """An earlier agent's records."""
         self._has_inherited = False
         self._untaken: list[Callable[[], None]] = []
-        """Each opens a file that it could not open before."""
+        """Retries of dead runs' files that could not be opened yet."""
         self._closing: list[Closed] = []
         self._closing_end = math.inf
         self._rings: dict[RingId, Ring] = {}
@@ -307,7 +307,7 @@ class Scribe:
                     streams.path_of(self._memory, run).unlink()
 
     def _is_confirmed(self) -> bool:
-        """Give up what the last checkpoint has logged, and return whether that was possible."""
+        """Free the records' entries that the last checkpoint logged, if they are durable now."""
         if self.booked.get(self._run, 0) < self._unconfirmed_end:
             if self._unconfirmed_from < self.log.lost_through:
                 self._unconfirmed, self._ended = [], []  # The next checkpoint logs them again.

@@ -55,7 +55,7 @@ MAX_MESSAGE_BYTES = 4 << 20
 COLLECT_S = 4.0
 """How long a query waits for a node that says nothing."""
 GONE_S = 200.0
-"""It does not wait for one whose last checkpoint is older than this."""
+"""A query does not wait for a node whose last checkpoint is older than this."""
 JOURNAL_S = 8.0
 """How long a node or a query waits for the journal, which listens to the nodes at a start."""
 CATCH_UP_S = 60.0
@@ -246,7 +246,7 @@ class LedgerService:
         return clock.now() >= self._expire_at and self._loader.word.sure
 
     async def _expire(self) -> None:
-        """Details must go as fast as they come, so this may take as long as reports gather."""
+        """Delete expired details, for as long as reports gather, so that expiry keeps up."""
         until = clock.now() + self._gather_s
         while self._may_expire:
             if not await self._call(self._ledger.expire):
@@ -261,7 +261,7 @@ class LedgerService:
         return self._ledger.advance(self._now(), running_since)
 
     def _running_since(self, heard: float = wire.NEVER) -> float:
-        """The least that was heard lately. A dead gateway's clients need time to come back."""
+        """The oldest birth of a request that ran in the last `GONE_S`, and may be resumed."""
         running = self._running
         while running and running[-1][1] >= heard:
             running.pop()
@@ -346,7 +346,7 @@ class LedgerService:
         node.free_since = clock.now()
 
     async def _positions(self, runs: tuple[int, ...]) -> wire.Booked:
-        """All nodes ask at once after a change of leader, so they share transactions."""
+        """How far each run is booked. After a takeover all nodes ask, so they share a read."""
         self._offers.append(offer := dict.fromkeys(runs, -1))
         async with self._answering_offers:
             if -1 in offer.values():
@@ -358,7 +358,7 @@ class LedgerService:
         return wire.Booked(offer)
 
     async def _call(self, work: Callable[[], T]) -> T:
-        """The first call waits while the cache catches up with the log."""
+        """Run work on the cache's thread. The first call waits for the cache to catch up."""
         if self._horizon is None:
             async with self._opening:
                 await self._open()

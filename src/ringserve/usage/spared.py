@@ -32,7 +32,7 @@ def _bound(account: Account, until: float) -> float:
 
 
 def extend_absences(db: Database, head: Head, journaled: Mapping[int, Account], now: float) -> None:
-    """A run that is still in the journal may be working, though its usage does not come."""
+    """Extend the absences of runs that the journal still has, since they may be working."""
     for row, run, bound in db.execute("SELECT rowid, run, bound FROM usage_absences"):
         account = journaled.get(run)
         if account and account.written_off_at and head.expired < bound:
@@ -42,12 +42,12 @@ def extend_absences(db: Database, head: Head, journaled: Mapping[int, Account], 
 
 
 def absences(db: Database) -> list[tuple[float, float]]:
-    """No request that was born within one of these spans has been forgotten."""
+    """The spans of birth times whose requests' details are all still kept."""
     return [(row[0], row[1]) for row in db.execute("SELECT since, bound FROM usage_absences")]
 
 
 def set_aside(db: Database, expiring: dict[Key, float]) -> set[Key]:
-    """Each comes with a time after its last fact. Return those that are kept."""
+    """Move the details that an absence needs to `usage_spared`, and return their keys."""
     spans, kept = absences(db), []
     sql = "SELECT request, generation, details FROM usage_requests WHERE request"
     for request, generation, details in db.among(sql, (key[0] for key in expiring if spans)):

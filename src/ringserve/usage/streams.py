@@ -75,11 +75,11 @@ class Streams:
             self._counts[slot] = tokens
 
     def end(self, client: int) -> int | None:
-        """Give the result to `free`, once the request's end is logged and synced."""
+        """Return the request's slot. Give it to `free` once the end is logged and synced."""
         return self._slots.pop(client, None)
 
     def free(self, slot: int | None) -> None:
-        """It alone may be called from another thread."""
+        """Clear a slot. Only this method may be called from another thread."""
         if slot is not None and self._file is not None:
             with suppress(OSError):
                 os.pwrite(self._file, bytes(2), COUNTS_BYTES + slot * SLOT_BYTES)
@@ -90,7 +90,7 @@ class Streams:
         return len(self._free) < self._used
 
     def remove(self) -> None:
-        """Once no slot is in use, and no request is under way without one."""
+        """Delete the file. Call it only when no slot is in use and no request is under way."""
         self.error = None
         if self._file is not None:
             self._path.unlink(missing_ok=True)

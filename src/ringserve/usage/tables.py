@@ -50,7 +50,7 @@ class Head(NamedTuple):
     expired: float = 0
     """Details of requests that were dated up to this time may be gone."""
     was_missing: int = 0
-    """The store that an upgrade converted had no ledger. That is a loss if it has ever served."""
+    """Set if an upgrade found no old ledger. That is a loss if the cluster has ever served."""
 
 
 _HEAD = (f"{n} {TIME if kind is float else 'BIGINT'}" for n, kind in Head.__annotations__.items())
@@ -220,7 +220,7 @@ def put_ring(db: Database, ring_id: RingId, ring: Ring) -> None:
 
 
 def put_generations(db: Database, head: Head, rows: Iterable[tuple[int, str, float]]) -> None:
-    """Each is a number, its model's name, and when it was saved or else 0. The first word holds."""
+    """Insert each new generation's number, model name, and time of saving or 0."""
     since = head.closed if head.closed > head.upgraded else 0  # Older exports name no model.
     db.execute_many(
         "INSERT INTO usage_generations VALUES (?, ?, ?, ?) ON CONFLICT (generation) DO NOTHING",

@@ -27,13 +27,13 @@ class News(Struct, tag=True):
 
 
 class Word(Struct, frozen=True, tag=True):
-    """The first four are fields of `Loader` and of its state."""
+    """The loader's answer to `News`. The first four fields are those of `Loader`."""
 
     sure: bool
     halted: bool
     runs_known_at: float
     unix_offset: float
-    """Both processes read one clock."""
+    """The cluster's Unix time less `clock.now()`, which is the same in both processes."""
     confirmed: int
     """The log's newest confirmed index."""
     is_appending: bool
