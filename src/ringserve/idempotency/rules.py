@@ -103,7 +103,7 @@ class Batch(Struct, array_like=True, tag=1):
         return answers
 
     def _is_certain(self, held: Key | None) -> bool:
-        """An older binding may have expired, and been made again, in the records that were lost."""
+        """Whether the binding is recent enough that no lost record can have replaced it."""
         return bool(held and held.generation and held.at > self.recovered_at - RETENTION_S)
 
 

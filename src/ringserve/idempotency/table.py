@@ -141,7 +141,7 @@ def _batch_of(record: Record) -> Batch:
 
 
 def _expire_minutes(database: sqlite3.Connection, oldest: float) -> int:
-    """The records before a minute's first one were all written before that minute began."""
+    """Forget the expired minutes, and return the index before which all keys have expired."""
     sql = "SELECT MAX(first_record) FROM minutes WHERE minute < ?"
     [(first_record,)] = database.execute(sql, (oldest // 60,))
     database.execute("DELETE FROM minutes WHERE minute < ?", (oldest // 60,))

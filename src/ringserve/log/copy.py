@@ -79,7 +79,7 @@ class Copy:
             raise
 
     def _needs_reserve(self, writing_bytes: int | None) -> bool:
-        """Opening a file writes too. A commit first uses the room inside SQLite's own files."""
+        """Whether to borrow from the reserve: to open the file, or once its inner room is low."""
         if writing_bytes is None or not self.database.is_open:
             return not self.database.is_open
         if self._inner_bytes < reserve.INNER_BYTES // 2:
@@ -116,7 +116,7 @@ class Copy:
             self._reserve.with_suffix(f".{end}").unlink(missing_ok=True)
 
     def set_aside(self) -> Path:
-        """Make this an empty disk. A file is kept under another name, which is returned."""
+        """Rename a damaged file, and return its new name. The copy is then empty."""
         self.database.begin_again()
         self.is_damaged, self._inner_bytes = False, 0
         path = self.database.path
@@ -195,7 +195,7 @@ class Copy:
         return data
 
     def outline(self) -> Outline:
-        """Of a loader's own copy. This and the next two each make their own transaction."""
+        """Outline a loader's own copy. This and the next two each make a transaction."""
         with self.transaction():
             last = self.extent().last
             return Outline((row.record() for row in every_row(self, "log", last)), last)

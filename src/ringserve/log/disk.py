@@ -24,13 +24,13 @@ class Extent(Struct, frozen=True, array_like=True):
     floors: Indexes = ZEROS
     """Each stream's records before this index may be gone."""
     is_whole: bool = False
-    """An empty disk's copy counts only once it has been filled."""
+    """False until an empty disk has been filled. Only a whole copy counts in a quorum."""
     promised: int = 0
     """No loader of an earlier term writes here."""
     witness: Position = Position()
     """The newest confirmed record that it was told of. A former holder keeps this."""
     seal: bytes = b""
-    """A loader's, on all the rest."""
+    """A loader's authentication tag over the other fields. See `seals`."""
 
 
 class Room(Struct, frozen=True, array_like=True):

@@ -120,7 +120,7 @@ class Holder:
                 await asyncio.sleep(CHECK_AGAIN_S)
 
     def _check_page(self, after: int) -> int:
-        """Return where to go on, or 0 at the end."""
+        """Verify one page of the copy. Return the index to go on from, or 0 at the end."""
         try:
             if self._folder.exists():
                 with (copy := self._open()).transaction():

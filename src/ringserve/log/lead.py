@@ -40,7 +40,7 @@ class _Progress:
     shared: int
     """Its copy equals the log up to here."""
     fill_to: int
-    """The log's end when the peer was heard. It may once have had all that."""
+    """The log's end when the peer was heard. It counts only once it is filled that far."""
     heard_in: int
     """The round of proof that began then."""
     is_alien: bool
@@ -48,7 +48,7 @@ class _Progress:
     sent_in: int = 0
     proved: int = 0
     page: list[Row] | None = None
-    """Read from the loader's disk, for it."""
+    """The next rows for this peer, as read from the loader's disk."""
 
 
 class Lead:
@@ -64,7 +64,7 @@ class Lead:
         self.confirmed = witness if self.outline.has(witness) else Position()
         self._floors = own.extent.floors
         self._unconfirmed: deque[Record] = deque()
-        """Only of this term, since counting copies confirms no record of an earlier one."""
+        """This term's records. As in Raft, counting copies confirms none of an earlier term."""
         self._recent: deque[Row] = deque()
         """The log's last rows, with no gap."""
         self._recent_bytes = 0
@@ -102,7 +102,7 @@ class Lead:
 
     @property
     def free_bytes(self) -> int:
-        """On the loader's disk, and on those of most holders."""
+        """The least free room on the loader's disk and on the disks of most holders."""
         peers = self._peers
         most = self.holders.reached(lambda name: peers.get(name, self._own).room.free)
         return min(most, self._own.room.free)
@@ -290,7 +290,7 @@ class Lead:
             self._peers.write(peer, extent, progress.shared, rows, now)
 
     def _awaits_word(self, peer: Peer) -> bool:
-        """Other processes read the loader's copy, and see only what it calls confirmed."""
+        """Whether the loader's copy lags in `confirmed`, which is what other processes read."""
         is_quiet = not self._unconfirmed
         return peer is self._own and is_quiet and peer.extent.confirmed < self.confirmed.index
 
@@ -326,7 +326,7 @@ class Lead:
 
     @property
     def _witness(self) -> Position:
-        """A digest would let a host test guesses at a record."""
+        """The confirmed position, with no digest, by which a host could guess at a record."""
         return replace(self.confirmed, digest=b"")
 
     @property

@@ -68,7 +68,7 @@ class LoneStore(Store):
         await until_one_ends(*jobs, self._raise_bug())
 
     async def stand(self, explain: Callable[[str], None]) -> None:
-        """Whoever has the file open holds its lock, so no other loader can be leading."""
+        """Open the log's file. Its lock shows that no other loader is leading."""
         await self.reader.call(partial(self._answer, Ask()))
 
     async def start(self) -> Writer:
@@ -195,7 +195,7 @@ class LoneStore(Store):
         return Seals(keys, os.urandom, is_rotating=is_rotating)
 
     def _wake(self) -> None:
-        """Appends of one turn of the event loop share a commit."""
+        """Advance soon, so that the appends of one turn of the event loop share a commit."""
         if not self._is_woken:
             self._is_woken = True
             asyncio.get_running_loop().call_soon(self._advance)

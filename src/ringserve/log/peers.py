@@ -39,11 +39,11 @@ class Peer:
     name: str
     machine: str
     said: Extent | None = None
-    """Exactly how the disk stands, or None until it says so."""
+    """The extent as the disk last reported or stored it, or None if that is unknown."""
     extent: Extent = field(default_factory=Extent)
-    """As much of that as is believed."""
+    """The same extent, or an empty one if the copy is damaged or its seal is not trusted."""
     outline: Outline | None = None
-    """As it last said, unless rows have been written since."""
+    """The outline that it last reported, or None if rows have been written since."""
     room: Room = field(default_factory=Room)
     page: list[Row] | None = None
     """Its answer to a `Fetch`, until that is used."""
@@ -140,7 +140,7 @@ class Peers(dict[str, Peer]):
         return [row.record() if peer.name == LOADER else self.seals.record(row) for row in rows]
 
     def doubt(self, peer: Peer, own: Outline) -> None:
-        """A key that the loader has left behind cannot prove a later log than its own."""
+        """Distrust a later log that is sealed only under a key which a rotation has ended."""
         is_later = peer.outline and peer.outline.rank > own.rank
         if is_later and self.seals.has_outlived(peer.extent, self[LOADER].extent):
             peer.disbelieve()

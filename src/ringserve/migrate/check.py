@@ -67,7 +67,7 @@ class Check:
         return bool(self._progress and self._progress.history.recovered_at == recovered_at)
 
     def _is_over(self) -> bool:
-        """The key clock began with the log, and no old key outlasts its first day."""
+        """Whether a day has passed since the conversion, so that every old key has expired."""
         batch = self._keys.present()
         return bool(batch and batch.clock > RETENTION_S and self._core.sure)
 
@@ -176,7 +176,7 @@ def _end_doubt(batch: Batch, stored: object, facts: Facts) -> None:
 
 
 def _merge(keys: list[LoggedKey], batch: Batch, stored: Mapping[bytes, Key], facts: Facts) -> None:
-    """A key has two bindings only if the first had expired or ended, so the later one holds."""
+    """Add a gateway's logged keys. Of two bindings the later holds, since the first ended."""
     changed: dict[bytes, Key] = {}
     for key in keys:
         held = changed.get(key.request) or stored.get(key.request)
@@ -192,6 +192,6 @@ def _merge(keys: list[LoggedKey], batch: Batch, stored: Mapping[bytes, Key], fac
 
 
 def _is_storable(key: LoggedKey) -> bool:
-    """A power loss may have ended a log with zeros."""
+    """Whether the key is sound. A power loss may have ended a log with zeros."""
     is_short = max(len(key.request), len(key.input_hash)) <= 16
     return is_short and key.generation > 0 and abs(key.at) < 2**53

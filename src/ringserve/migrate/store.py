@@ -59,7 +59,7 @@ class Upgrade:
         await self._retire_patroni()
 
     async def _retire_patroni(self) -> None:
-        """The fence reached only a copy of those folders, which must never be converted again."""
+        """Rename Patroni's folders once converted, since only a copy of them was fenced."""
         reader, folder = self._store.reader, self._patroni
         if not folder:
             return
@@ -67,7 +67,7 @@ class Upgrade:
             await reader.call(partial(folder.rename, folder.with_suffix(".converted")))
 
     def _create_log(self) -> None:
-        """A fenced store has had a log. If that is missing now, it was lost."""
+        """Make a log for an unfenced old store. A fenced one had a log, which must be found."""
         if self._patroni:
             if self._patroni.exists():
                 self._create_if_missing(partial(etcd.create, awaits_upgrade=True))
@@ -175,7 +175,7 @@ def _of(stream: Stream, payloads: Iterator[bytes]) -> Iterator[tuple[Stream, byt
 
 
 async def _keep_the_lead(writer: Writer) -> None:
-    """A standby would take over from a leader that commits nothing while it reads."""
+    """Commit heartbeats during the conversion, or a standby would take over."""
     with suppress(StoreError):  # The next append raises it too.
         while True:
             await writer.prove()

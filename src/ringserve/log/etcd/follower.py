@@ -64,7 +64,7 @@ class Follower:
         return await self.catch_up(head)
 
     async def compare_with_peers(self, head: Head) -> str:
-        """If every disk of etcd went back, only another loader may know."""
+        """Check that no other loader has a later log, as it would if etcd's disks went back."""
         end = head.end.position
         async with peers.in_reach(self._identity) as others:
             is_behind = any(peer.outline.rank > (end.era, end.term, end.index) for peer in others)

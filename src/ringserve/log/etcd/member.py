@@ -126,7 +126,7 @@ class Member:
         return True
 
     def start_warm(self) -> None:
-        """Blocks on the other members, so it is not called on `worker`."""
+        """Start etcd if the other two can commit. It blocks on them, so not on `worker`."""
         permit, waited_s = self._permit, self.waited_s()
         if waited_s is not None and not (self._etcd and waited_s < AFTER_FAILURE_S):
             # Safeguard: a warm start follows a write by the other two
@@ -167,7 +167,7 @@ class Member:
         self._permit = Permit(secrets.token_hex(8), 0)
 
     def answer(self, path: str, body: bytes) -> object:
-        """A request from the process that conducts a cold start."""
+        """Answer the member that conducts a cold start."""
         if path == "/v3/wait":
             return self.waited_s()
         if path == "/v3/sweep":
@@ -256,7 +256,7 @@ def _serve(member: Member, credential: Credential) -> NoReturn:
 
 
 def _follow_authorities(member: Member, folder: Path) -> None:
-    """etcd reads its own certificate for each connection, but its authorities only as it starts."""
+    """Restart etcd when its trusted authorities change, since it reads them only at start."""
 
     def read() -> list[bytes]:
         return [(folder / name).read_bytes() for name in ("authority.crt", "clients.crt")]
@@ -294,7 +294,7 @@ def _defragment(member: Member) -> None:
 
 
 def run(folder: Path, state_dir: Path) -> NoReturn:
-    """Until a signal ends this process, and with it etcd."""
+    """Run one member, until a signal ends this process and with it etcd."""
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     member = Member(folder, state_dir)
     _follow_authorities(member, folder)

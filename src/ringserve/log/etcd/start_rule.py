@@ -85,7 +85,7 @@ def choose(
 
 
 def dated(term: int, sweep: Collection[Stopped], unix_time: float) -> int:
-    """Two unbroken members have every confirmed commit. Otherwise the term tells the loaders."""
+    """Raise the term to the Unix time, to warn the loaders, unless two members ran on."""
     is_sure = not term or sum(each.is_unbroken for each in sweep) > 1
     return term if is_sure else max(term, int(unix_time) * TERMS_PER_S)
 

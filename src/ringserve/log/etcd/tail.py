@@ -118,7 +118,7 @@ def restart(old: Head | None, head: Head, first: Record) -> Iterator[Change]:
 
 
 def synced_by_another(outline: Outline, reports: Iterable[Point]) -> Point | None:
-    """The leader has every commit, so two loaders have those up to the best standby's report."""
+    """The last commit that two loaders have: the leader, and the furthest standby."""
     return max((point for point in reports if outline.has(point.position)), default=None)
 
 
