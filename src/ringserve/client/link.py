@@ -18,7 +18,7 @@ from ringserve.backends.interface import Pin
 from ringserve.backends.inventory import Inventory
 from ringserve.protocol import usage
 from ringserve.protocol.control import SILENT_S
-from ringserve.protocol.handshake import Identity, LinkError
+from ringserve.protocol.handshake import Identity, LinkError, Purpose
 from ringserve.protocol.link import REDIAL_S, Link
 from ringserve.protocol.operator import (
     Change,
@@ -152,9 +152,9 @@ class LoaderLink:
             raise RingserveError(f"the loader gave an unexpected answer: {type(reply).__name__}")
         return reply
 
-    async def connect(self, give_up_at: float) -> Link:
+    async def connect(self, give_up_at: float, purpose: Purpose = "operator") -> Link:
         causes: set[str] = set()
-        dialling = asyncio.create_task(dial_loader(self.identity, "operator", causes.add))
+        dialling = asyncio.create_task(dial_loader(self.identity, purpose, causes.add))
         why = f"no answer from {', '.join(self.cluster.settings.loaders)}"
         try:
             while not (await asyncio.wait([dialling], timeout=QUIET_S))[0]:
@@ -181,19 +181,11 @@ class LoaderLink:
                 write_durably(self._highest, b"%d\n" % generation)
 
 
-async def dial_ledger(identity: Identity) -> Link:
-    causes: dict[str, None] = {}
-    try:
-        return await asyncio.wait_for(dial_loader(identity, "usage", causes.setdefault), PATIENCE_S)
-    except TimeoutError:
-        raise NoLoaderError(f"no loader answers: {'; '.join(causes) or 'it is silent'}") from None
-
-
 async def ask_ledger(
     identity: Identity, query: usage.OperatorToLedger, most_lines: float = float("inf")
 ) -> tuple[list[usage.Line], usage.Answer]:
     for _ in range(LEDGER_TRIES):
-        link = await dial_ledger(identity)
+        link = await LoaderLink(identity).connect(clock.now() + PATIENCE_S, "usage")
         lines: list[usage.Line] = []
         try:
             link.send(query)
