@@ -1,6 +1,5 @@
 """Random faults against a throw-away cluster that is built from an operator's plan."""
 
-import json
 import signal
 import threading
 import time
@@ -102,9 +101,7 @@ class Drill:
         kinds = [kind for kind in kinds if kind != "slow" or self._pin.can_slow]
         waiting = draw(self._seed, seconds, gap_s, kinds, victims)[::-1]
         if {"cut-host", "reset-host", *relay.DELAYS} & set(kinds):
-            for agent in cluster.role("agent"):
-                cluster.relay(agent)
-            settle(cluster, self._load_s)
+            self._add_relays()
         self.trial.traffic.start_clients(clients, Mix(several=0.05))
         began_at = now()
         sampled_at = 0.0
@@ -144,9 +141,7 @@ class Drill:
         """
         cluster = self.cluster
         samples = []
-        for agent in cluster.role("agent"):
-            cluster.relay(agent)
-        settle(cluster, self._load_s)
+        self._add_relays()
         self.trial.traffic.start_clients(clients, SOAK_MIX)
         began_at = now()
         period_s = seconds / SOAK_RELOADS
@@ -166,6 +161,11 @@ class Drill:
         cluster.history += samples
         self.trial.answers(clients)
         return samples
+
+    def _add_relays(self) -> None:
+        for agent in self.cluster.role("agent"):
+            self.cluster.relay(agent)
+        settle(self.cluster, self._load_s)
 
     def _soak_round(self, plan: PlanFile, number: int) -> int:
         """Reload, reset the links into one host, and move it to the spare and back."""
@@ -213,7 +213,7 @@ class Drill:
     def _recovered(self) -> bool:
         """Do what `status` asks. Say whether it asks nothing, and every node is in contact."""
         cluster = self.cluster
-        status = json.loads(cluster.run("status", "--json", check=False).stdout or "{}")
+        status = cluster.status()
         kinds = {problem["kind"] for problem in status.get("problems", ())}
         if "halted" in kinds:
             cluster.run("recover", "--yes", check=False)  # The loader may be struck again.
@@ -347,10 +347,10 @@ class Drill:
         cluster = self.cluster
         random = Random(strike.choice)
         if strike.kind == "unload":
-            while (status := cluster.run("status", "--json", check=False)).returncode:
+            while not (status := cluster.status()):
                 if self._stop.wait(0.5):  # The loader is down.
                     return
-            loads = json.loads(status.stdout)["loads"]
+            loads = status["loads"]
             live = [each["generation"] for each in loads if each["state"] != "retired"]
             cluster.unload(random.choice(live[-2:] or [loads[-1]["generation"]]))
             self._stop.wait(min(strike.lasts_s, 2))

@@ -154,7 +154,7 @@ class Fault(Struct, frozen=True, tag=True):
     ended_at: float
     kind: str
     """Such as kill, pause, cut, wipe, old-disk, power-loss or slow."""
-    role: Literal["loader", "agent", "gateway", "stage", "store"]
+    role: Literal["loader", "agent", "gateway", "stage", "store", "etcd"]
     name: str
     """The node's name. For a stage, its host's; for a gateway, its URL."""
     copied_at: float = 0

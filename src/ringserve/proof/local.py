@@ -36,7 +36,7 @@ from ringserve.system.errors import RingserveError
 HANG_S = 120.0
 """How long anything may take before it counts as hung. It is no aim for speed."""
 RINGSERVE = (sys.executable, "-m", "ringserve")
-Role = Literal["loader", "agent", "gateway"]
+Role = Literal["loader", "agent", "gateway", "etcd"]
 T = TypeVar("T")
 
 
@@ -65,14 +65,6 @@ class Node:
     """When the old disk that it was last given had been copied."""
     inherited: list[psutil.Process] = field(default_factory=list)
     """What its earlier processes had started, which the next one may adopt."""
-
-    @staticmethod
-    def described(entry: Mapping[str, Any]) -> "Node":
-        state_dir = Path(entry["state_dir"])
-        process = psutil.Process(entry["pid"])
-        return Node(
-            entry["role"], entry["name"], entry["address"], state_dir, entry["argv"], process
-        )
 
     def family(self) -> list[psutil.Process]:
         """The node's process and all that it has started or adopted: for an agent, the host."""
@@ -165,6 +157,11 @@ class LocalCluster:
     def json(self, *words: object) -> Any:
         return json.loads(self.run(*words, "--json").stdout)
 
+    def status(self) -> dict[str, Any]:
+        """The JSON of `ringserve status`, or an empty dict while no loader answers."""
+        done = self.run("status", "--json", check=False)
+        return {} if done.returncode else dict(json.loads(done.stdout))
+
     def up(self, plan: PlanFile, *options: object, within_s: float = HANG_S) -> None:
         """Run `ringserve up` with these further options, until the plan serves."""
         at = now()
@@ -185,7 +182,10 @@ class LocalCluster:
         """Take the nodes that `up` has listed in the cluster folder."""
         described = json.loads((self.folder / "nodes.json").read_bytes())
         self.gateways = described["gateways"]
-        self.nodes = [Node.described(node) for node in described["nodes"]]
+        self.nodes = []
+        for node in described["nodes"]:
+            place = node["role"], node["name"], node["address"], Path(node["state_dir"])
+            self.nodes.append(Node(*place, node["argv"], psutil.Process(node["pid"])))
 
     def deploy(
         self, network: Network, hosts: Sequence[str], gateways: int, options: Sequence[object] = ()
@@ -210,9 +210,13 @@ class LocalCluster:
         wait_for(self.all_joined, "every node to join")
 
     def start(self, role: Role, name: str, address: str, *options: object) -> Node:
+        words = role, "--name", name, "--listen", address, *options, "--cluster", self.folder
+        return self.start_command(role, name, address, *words)
+
+    def start_command(self, role: Role, name: str, address: str, *words: object) -> Node:
+        """Run any `ringserve` command that takes `--state-dir` as a node of this cluster."""
         state_dir = self.folder / f"{role}-{name}"
-        argv = [*self.command, role, "--name", name, "--listen", address, *map(str, options)]
-        argv += ["--cluster", str(self.folder), "--state-dir", str(state_dir)]
+        argv = [*self.command, *map(str, words), "--state-dir", str(state_dir)]
         node = Node(role, name, address, state_dir, argv, self.run_node(role, name, argv))
         self.nodes.append(node)
         return node
@@ -225,8 +229,7 @@ class LocalCluster:
     def all_joined(self) -> bool:
         if not all(alive(node.process) for node in self.nodes):
             raise RingserveError(f"a node did not start:\n{self.logs(5)}")
-        status = json.loads(self.run("status", "--json", check=False).stdout or "{}")
-        joined = {node["name"] for node in status.get("nodes", ()) if node["connected"]}
+        joined = {node["name"] for node in self.status().get("nodes", ()) if node["connected"]}
         return all(node.name in joined for node in self.role("agent") + self.role("gateway"))
 
     def load(
@@ -288,8 +291,7 @@ class LocalCluster:
 
     def problems(self) -> list[str]:
         """Their kinds, or none while no loader answers."""
-        status = json.loads(self.run("status", "--json", check=False).stdout or "{}")
-        return [problem["kind"] for problem in status.get("problems", ())]
+        return [problem["kind"] for problem in self.status().get("problems", ())]
 
     def role(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]

@@ -20,18 +20,8 @@ def deploy(cluster: LocalCluster, network: Network) -> None:
     folder = cluster.folder / "store"
     store = "--store", folders.write(folder, [hosts[each] for each in STORES], in_place=True)
     for machine in STORES:
-        state_dir = cluster.folder / f"etcd-{machine}"
-        argv = [*cluster.command, "store", "etcd", str(folder / hosts[machine])]
-        argv += ["--state-dir", str(state_dir)]
-        entry = {
-            "role": "etcd",
-            "name": machine,
-            "address": f"{hosts[machine]}:{folders.ETCD_PORT}",
-        }
-        pid = cluster.run_node("etcd", machine, argv).pid
-        cluster.nodes.append(
-            Node.described({**entry, "state_dir": state_dir, "argv": argv, "pid": pid})
-        )
+        address = f"{hosts[machine]}:{folders.ETCD_PORT}"
+        cluster.start_command("etcd", machine, address, "store", "etcd", folder / hosts[machine])
     addresses = {name: f"{hosts[name]}:7400" for name in LOADERS}
     init = "init", "--loaders", ",".join(addresses.values()), *store
     wait_for(lambda: not cluster.run(*init, check=False).returncode, "the whole store")

@@ -1,6 +1,5 @@
 """What `ringserve status` says during a run. Older installations lack some of its fields."""
 
-import json
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -28,8 +27,7 @@ class Watcher:
 
     def look(self) -> dict[str, Any]:
         asked_at = now()
-        done = self._cluster.run("status", "--json", check=False)
-        status: dict[str, Any] = {} if done.returncode else json.loads(done.stdout)
+        status = self._cluster.status()
         with self._lock:
             self._latest = status or self._latest
             phases = {(each.get("progress") or {}).get("phase") for each in status.get("loads", ())}

@@ -168,10 +168,8 @@ class ControlRun:
         work.result()
 
     def _leader(self) -> Node:
-        ask = partial(self._cluster.run, "status", "--json", check=False)
-        return self._cluster.node(
-            wait_for(lambda: json.loads(ask().stdout or "{}").get("loader"), "a leader")
-        )
+        name = wait_for(lambda: self._cluster.status().get("loader"), "a leader")
+        return self._cluster.node(name)
 
     def _usage(self) -> list[dict[str, int]]:
         def complete() -> str:
