@@ -19,10 +19,11 @@ from ringserve.proof.bench import faults, scenes, workloads
 from ringserve.proof.bench.hosts import Links, Speeds, Stalls
 from ringserve.proof.bench.record import Traffic
 from ringserve.proof.bench.run import Settings
-from ringserve.proof.bench.shape import SPARE, Shape, even_split, fleet_splits, place
+from ringserve.proof.bench.shape import SPARE, Shape, fleet_splits, place
 from ringserve.proof.bench.target import Setup
 from ringserve.proof.bench.trace import TraceTraffic
 from ringserve.proof.bench.weights import FAST, Shipment
+from ringserve.proof.plans import even_split
 from ringserve.protocol.plan.file import read_file
 from ringserve.protocol.plan.parse import parse_toml
 from ringserve.system.errors import RingserveError

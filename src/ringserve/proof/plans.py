@@ -1,14 +1,16 @@
 """Plan files for throw-away clusters."""
 
-import json
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
 
+import tomli_w
+
 from ringserve.protocol.plan.expand import ring_toml
 from ringserve.protocol.plan.schema import Ring, Stage
+from ringserve.system.errors import RingserveError
 
 
 @dataclass(frozen=True)
@@ -28,14 +30,17 @@ class PlanFile:
         return str(self.path)
 
 
+def even_split(layers: int, stages: int) -> tuple[int, ...]:
+    if stages > layers:
+        raise RingserveError(f"{layers} layers cannot fill {stages} stages; raise --layers")
+    return tuple((i + 1) * layers // stages - i * layers // stages for i in range(stages))
+
+
 def ring(name: str, hosts: str, layers: int | Sequence[int], standby: str = "") -> Ring:
     """A ring with a stage for each word of `hosts`. `layers` is a total, or each stage's count."""
     places = hosts.split()
-    if isinstance(layers, int):
-        edges = [layers * index // len(places) for index in range(len(places) + 1)]
-    else:
-        edges = [sum(layers[:index]) for index in range(len(layers) + 1)]
-    spans = zip(places, pairwise(edges), strict=True)
+    counts = even_split(layers, len(places)) if isinstance(layers, int) else layers
+    spans = zip(places, pairwise(accumulate(counts, initial=0)), strict=True)
     stages = tuple(Stage(host, first, end - 1) for host, (first, end) in spans)
     return Ring(name, stages, standby=tuple(standby.split()))
 
@@ -47,15 +52,8 @@ def write_plan(
     rings: Sequence[Ring],
     tables: Mapping[str, Mapping[str, Any]],
 ) -> PlanFile:
-    lines = [f"name = {_value(name)}", f"model = {_value(str(model))}"]
+    document: dict[str, Any] = {"name": name, "model": str(model)}
     for table, settings in tables.items():
-        given = ((key, value) for key, value in settings.items() if value is not None)
-        lines += [f"[{table}]", *(f"{key} = {_value(value)}" for key, value in given)]
-    lines += map(ring_toml, rings)
-    path.write_text("\n".join(lines) + "\n", encoding="utf-8")
+        document[table] = {key: value for key, value in settings.items() if value is not None}
+    path.write_text("\n".join([tomli_w.dumps(document), *map(ring_toml, rings), ""]), "utf-8")
     return PlanFile(path, name, Path(model), tuple(rings))
-
-
-def _value(value: object) -> str:
-    """JSON's scalars are TOML's too."""
-    return json.dumps(value, ensure_ascii=False)

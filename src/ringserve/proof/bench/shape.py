@@ -5,18 +5,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from ringserve.proof.plans import ring
+from ringserve.proof.plans import even_split, ring
 from ringserve.protocol.plan.schema import Ring
-from ringserve.system.errors import RingserveError
 
 MODEL_NAME = "bench"
 SPARE = "spare"
-
-
-def even_split(layers: int, stages: int) -> tuple[int, ...]:
-    if stages > layers:
-        raise RingserveError(f"{layers} layers cannot fill {stages} stages; raise --layers")
-    return tuple((i + 1) * layers // stages - i * layers // stages for i in range(stages))
 
 
 def fleet_splits(total: int, stages: int, layers: int) -> list[tuple[int, ...]]:
