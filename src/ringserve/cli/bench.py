@@ -54,10 +54,7 @@ def run(args: argparse.Namespace) -> None:
     if args.workload == "merge":
         record = merge([read_record(path) for path in args.records])
     else:
-        try:
-            record = _measure(args)
-        except OSError as error:
-            raise RingserveError(str(error)) from error
+        record = _measure(args)
     figures = score(record)
     show_result(args.json, figures, *report.summary(figures).splitlines())
     if record.wrong:

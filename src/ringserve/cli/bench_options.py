@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 from msgspec.structs import replace
 
 from ringserve.backends.stand_in.weights import MODEL_TYPE
-from ringserve.cli.options import names, speeds
+from ringserve.cli.options import generation_and_folder, names, speeds
 from ringserve.head.schedule.mixes import MIXES
 from ringserve.proof.bench import faults, scenes, workloads
 from ringserve.proof.bench.hosts import Links, Speeds, Stalls
@@ -80,11 +80,6 @@ def url(text: str) -> str:
     if parts.scheme not in ("http", "https") or not parts.hostname or parts.port == 0:
         raise argparse.ArgumentTypeError(f"{text} is not like http://HOST:PORT")
     return text.rstrip("/").removesuffix("/v1")
-
-
-def weights(text: str) -> tuple[int | None, Path]:
-    number, _, folder = text.partition("=")
-    return (int(number), Path(folder)) if folder and number.isdecimal() else (None, Path(text))
 
 
 def change(text: str) -> tuple[float, Speeds]:
@@ -189,7 +184,7 @@ def add_running_cluster(parser: argparse.ArgumentParser) -> None:
     add("--model", metavar="NAME", help="which of its models (default: the oldest)")
     add(
         "--weights",
-        type=weights,
+        type=generation_and_folder,
         action="append",
         metavar="[GENERATION=]DIR",
         help="a generation's model folder; with no number, that of every other generation",

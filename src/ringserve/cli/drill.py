@@ -80,6 +80,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     apart.add_argument("--api-keys", type=Path, metavar="FILE", help="with --traffic")
     apart.add_argument(
         "--model",
+        type=options.generation_and_folder,
         action="append",
         default=[],
         metavar="[GENERATION=]DIR",
@@ -159,17 +160,11 @@ def _record_traffic(args: argparse.Namespace) -> None:
         )
 
 
-def _with_models(events: list[Event], models: list[str]) -> list[Event]:
+def _with_models(events: list[Event], models: list[tuple[int | None, Path]]) -> list[Event]:
     if not events:
         raise RingserveError("the history has no events")
     at = events[0].at
-    loads = []
-    for text in models:
-        number, _, folder = text.partition("=")
-        generation, folder = (
-            (int(number), folder) if number.isdecimal() and folder else (None, text)
-        )
-        loads.append(LoadCommand(at, at, folder, (), generation, complete=False))
+    loads = (LoadCommand(at, at, str(folder), (), number, False) for number, folder in models)
     return [*loads, *events]
 
 

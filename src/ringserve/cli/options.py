@@ -31,6 +31,12 @@ def names(text: str) -> list[str]:
     return [name(part) for part in text.split(",") if part.strip()]
 
 
+def generation_and_folder(text: str) -> tuple[int | None, Path]:
+    """Read `[GENERATION=]DIR`."""
+    number, _, folder = text.partition("=")
+    return (int(number), Path(folder)) if folder and number.isdecimal() else (None, Path(text))
+
+
 def addresses(text: str) -> list[str]:
     parts = [part.strip() for part in text.split(",")]
     for part in parts:

@@ -11,36 +11,33 @@ from functools import partial
 from pathlib import Path
 
 from ringserve.cli import options
-from ringserve.cli.terminal import show_result
+from ringserve.cli.terminal import say, show_result
 from ringserve.proof.simulator.run import simulate, write_models
-from ringserve.system.errors import OptionError, RingserveError
+from ringserve.system.errors import RingserveError
 
 SHOWN_FAILURES = 5
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_json(parser)
-    parser.add_argument("--runs", type=int, default=100, help="default: %(default)s")
+    count = options.whole_number(1, 10**9)
+    parser.add_argument("--runs", type=count, default=100, help="default: %(default)s")
     parser.add_argument("--seed", type=int, help="the first run's seed (default: a fresh one)")
     parser.add_argument("--trace", action="store_true", help="tell the story of one run")
-    parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
-
-
-def _tell(line: str) -> None:
-    print(line, file=sys.stderr)
+    parser.add_argument("--processes", type=count, default=len(os.sched_getaffinity(0)))
 
 
 def run(args: argparse.Namespace) -> None:
-    if args.runs < 1 or args.processes < 1:
-        raise OptionError("--runs and --processes must be at least 1")
     first = secrets.randbelow(10**12) if args.seed is None else args.seed
     seeds = range(first, first + (1 if args.trace else args.runs))
-    trace = _tell if args.trace else None
+    trace = say if args.trace else None
     reached: Counter[str] = Counter()
     failures: dict[int, str] = {}
     seconds = 0.0
     with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(args.processes) as pool:
-        play = partial(simulate, models=write_models(Path(folder)), trace=trace)
+        play = partial(
+            simulate, models=write_models(Path(folder)), trace=trace
+        )
         for done, result in enumerate(pool.map(play, seeds), 1):
             reached += result.reached
             seconds += result.seconds

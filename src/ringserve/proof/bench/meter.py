@@ -33,23 +33,23 @@ class MachineMeter:
 
 
 class Meter:
+    """CPU time counts from the moment that the meter is made."""
+
     def __init__(self, nodes: Sequence[Node]) -> None:
         self._nodes = nodes
-
-    def start_cpu(self) -> None:
         self._cpu_before = self._read(_cpu_s)
         self._threads_before = self._threads()
         self._began = time.monotonic()
 
     def cores(self) -> dict[str, float]:
-        """The mean cores in use since `start_cpu`. A process that has gone since is left out."""
+        """The mean cores in use. A process that has ended is left out."""
         after = self._read(_cpu_s)
         elapsed = time.monotonic() - self._began
         used = {key: cpu_s - self._cpu_before.get(key, 0) for key, cpu_s in after.items()}
         return _by_role(used, 1 / elapsed)
 
     def busiest_threads(self) -> dict[str, float]:
-        """The share of a core that each role's busiest thread has used since `start_cpu`."""
+        """The share of a core that each role's busiest thread has used."""
         shares: dict[str, float] = defaultdict(float)
         for key, cpu_s in self._threads().items():
             share = (cpu_s - self._threads_before.get(key, 0)) / (time.monotonic() - self._began)

@@ -123,10 +123,7 @@ class Record(Struct):
 
 
 def add_counts(counts: Sequence[dict[int, int]]) -> Counter[int]:
-    total: Counter[int] = Counter()
-    for part in counts:
-        total.update(part)
-    return total
+    return sum(map(Counter, counts), Counter())
 
 
 def read_record(path: Path) -> Record:

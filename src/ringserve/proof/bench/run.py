@@ -191,9 +191,8 @@ class Run:
 
     def _measure_idle(self) -> None:
         say("measuring the idle cluster")
-        meter = Meter(self._nodes)
         time.sleep(IDLE_SETTLE_S)
-        meter.start_cpu()
+        meter = Meter(self._nodes)
         time.sleep(self._settings.idle_s)
         self._cluster["idle"] = {"cores": meter.cores(), "memory_mib": meter.memory_mib()}
         self._cluster["status_s"], _ = self._timed("status")
@@ -262,10 +261,9 @@ class Run:
         return now() - self._start_at
 
     def _meter_window(self) -> None:
-        meter = Meter(self._nodes)
         network = self._target.cluster.machines
         self._wait_for(0)
-        meter.start_cpu()
+        meter = Meter(self._nodes)
         machine = MachineMeter()
         links = hosts.LinkMeter(network, self._hosts) if network else None
         if self._nodes and self._settings.workload == "overload":

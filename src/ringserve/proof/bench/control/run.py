@@ -119,9 +119,8 @@ class ControlRun:
     @contextmanager
     def _phase(self, name: str) -> Iterator[Figures]:
         figures = self.figures[name] = {}
-        meter, machine = Meter(self._cluster.nodes), MachineMeter()
         self._ask(self._traffic)
-        meter.start_cpu()
+        meter, machine = Meter(self._cluster.nodes), MachineMeter()
         began = time.monotonic()
         yield figures
         figures["took_s"] = time.monotonic() - began
