@@ -35,9 +35,7 @@ def run(args: argparse.Namespace) -> None:
     failures: dict[int, str] = {}
     seconds = 0.0
     with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(args.processes) as pool:
-        play = partial(
-            simulate, models=write_models(Path(folder)), trace=trace
-        )
+        play = partial(simulate, models=write_models(Path(folder)), trace=trace)
         for done, result in enumerate(pool.map(play, seeds), 1):
             reached += result.reached
             seconds += result.seconds

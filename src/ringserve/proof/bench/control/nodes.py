@@ -21,7 +21,6 @@ from typing import Literal, NoReturn
 import msgspec
 import numpy as np
 import uvloop
-from msgspec.structs import replace
 
 from ringserve.gateway.shell import FROM_LOADER
 from ringserve.host.health.links import links
@@ -49,9 +48,9 @@ from ringserve.usage import log, reporter, scribe
 class Seat:
     role: Literal["agent", "gateway"]
     name: str
-    turn: int = 0
-    turns: int = 0
-    """The node has the requests whose number leaves `turn` when divided by this, or else none."""
+    turn: int
+    turns: int
+    """The node serves the requests whose number modulo `turns` is `turn`."""
 
 
 @dataclass
@@ -65,8 +64,6 @@ class Tally:
     """When each new link to a leading loader was made."""
     booking_s: float = 0
     """The longest that any usage waited to be booked."""
-    binds_s: list[float] = field(default_factory=list)
-    """From each key's lookup to the answer to its binding."""
     assignments: int = 0
     gateway_bytes: int = 0
     """Of those assignments, which are the gateways'."""
@@ -75,18 +72,14 @@ class Tally:
 class Crowd:
     """What the nodes of one process share. It has all hosts of its rings."""
 
-    def __init__(self, load_s: float, seats: list[Seat]) -> None:
+    def __init__(self, load_s: float) -> None:
         self.load_s = load_s
-        self._names = {seat.name for seat in seats}
         self.traffic = Traffic()
         self.tally = Tally(clock.now(), {})
         self.loaded_at: dict[tuple[RingId, str], float] = {}
 
     def is_loaded(self, ring: RingId, *hosts: str) -> bool:
-        """A standby of another process has loaded its stages, or the ring would not have moved."""
-        own = self._names.intersection(hosts)
-        times = (self.loaded_at.get((ring.unplaced, host), math.inf) for host in own)
-        return max(times, default=0) <= clock.now() and self.traffic.lost.isdisjoint(hosts)
+        return all(self.loaded_at.get((ring, host), math.inf) <= clock.now() for host in hosts)
 
 
 class LightNode:
@@ -108,14 +101,13 @@ class LightNode:
 
     async def run(self) -> None:
         await asyncio.sleep(random.uniform(0, reporter.ROUND_S))
-        obeying = asyncio.create_task(stay_with_loader(self._identity, "control", self._obey))
         state_dir = self._identity.cluster.folder / f"{self._seat.role}-{self._seat.name}"
         state_dir.mkdir(exist_ok=True)
         await asyncio.gather(
             Holder(self._identity, state_dir).run(),
             stay_with_loader(self._identity, "usage", self._report, silent_s=reporter.SILENT_S),
-            self._keep_telling(obeying),
-            self._keep_binding(),
+            stay_with_loader(self._identity, "control", self._obey),
+            self._keep_telling(),
             self._keep_logging(),
         )
 
@@ -123,9 +115,7 @@ class LightNode:
         for assigned in self._known.loads if self._known else ():
             for ring in assigned.load.plan.rings:
                 if assigned.states[ring.name].has_stages:
-                    yield assigned, ring, (at := assigned.load.ring_id(ring.name))
-                    if incoming := assigned.incoming.get(ring.name):
-                        yield assigned, incoming, replace(at, placement=at.placement + 1)
+                    yield assigned, ring, assigned.load.ring_id(ring.name)
 
     async def _obey(self, link: Link) -> NoReturn:
         is_gateway = self._seat.role == "gateway"
@@ -154,10 +144,6 @@ class LightNode:
                     self._tell()
                 case control.Verify():
                     link.send(control.Verified(message.question))
-                case control.Bound(asked_us, _, 0, key):
-                    link.send(control.Bind(asked_us, key, key, 1, born=message.born))
-                case control.Bound(asked_us):
-                    tally.binds_s.append(clock.now() - asked_us / 1e6)
 
     def _assign(self, assignment: control.Assignment) -> None:
         self._known, crowd = assignment, self._crowd
@@ -165,26 +151,14 @@ class LightNode:
             if not self._first and self._seat.role == "agent":
                 self._append(usage.Entry(0, rings=((ring_id, ring),)))
             self._first = self._first or (ring_id, ring)
-            crowd.loaded_at.setdefault(
-                (ring_id.unplaced, self._seat.name), clock.now() + crowd.load_s
-            )
+            crowd.loaded_at.setdefault((ring_id, self._seat.name), clock.now() + crowd.load_s)
         self._tell()
 
-    async def _keep_telling(self, obeying: asyncio.Task[NoReturn]) -> None:
-        while self._seat.name not in self._crowd.traffic.lost:
+    async def _keep_telling(self) -> NoReturn:
+        while True:
             is_head = any(ring.head == self._seat.name for _, ring, _ in self._rings())
             await asyncio.sleep(STATUS_S / 2 if is_head else STATUS_S)
             self._tell()
-        obeying.cancel()
-
-    async def _keep_binding(self) -> None:
-        """A question's number is the time at which it was due."""
-        due = clock.now()
-        while self._seat.role == "gateway":
-            rate = self._crowd.traffic.keyed / self._seat.turns
-            await asyncio.sleep((due := due + random.expovariate(rate or 1)) - clock.now())
-            if rate and self._loader:
-                self._loader.send(control.Bind(int(due * 1e6), os.urandom(16), b"", 0, 0, True))
 
     def _tell(self) -> None:
         if self._loader:
@@ -193,13 +167,12 @@ class LightNode:
 
     def _gateway_status(self, sequence: int) -> control.GatewayStatus:
         rings = list(self._rings())
-        alive = [each for each in rings if self._crowd.traffic.lost.isdisjoint(each[1].hosts)]
         return control.GatewayStatus(
             clock.now(),
             sequence,
             tuple(at for a, ring, at in rings if a.states[ring.name] == RingState.DRAINING),
-            trials=tuple(control.Trial(at, b"ok") for a, r, at in alive if r.name in a.on_trial),
-            healthy=tuple(at for *_, at in alive),
+            trials=tuple(control.Trial(at, b"ok") for a, r, at in rings if r.name in a.on_trial),
+            healthy=tuple(at for *_, at in rings),
             fetching=self._fetching,
         )
 
@@ -217,14 +190,12 @@ class LightNode:
             if ring.head == name:
                 reports.append(RingReport(at, clock.now(), crowd.is_loaded(at, *ring.hosts)))
             near.update(*(link for link in links(ring) if name in link))
+        near.discard(name)
         staging = self._known.staging if self._known else ()
         return control.AgentStatus(
             clock.now(), sequence, tuple(stages), tuple(reports),
             staged=tuple(control.Staged(each.load.generation, 1, 1) for each in staging),
-            neighbours=tuple(
-                Neighbour(host, "unheard" if host in crowd.traffic.lost else "heard", 1e-9, busy)
-                for host in sorted(near - {name})
-            ),
+            neighbours=tuple(Neighbour(host, "heard", 1e-9, busy) for host in sorted(near)),
             devices=tuple(devices), fetching=self._fetching,
         )  # fmt: skip
 
@@ -250,7 +221,7 @@ class LightNode:
 
     def _log_facts(self, now: float, running_before: float) -> None:
         traffic, seat = self._crowd.traffic, self._seat
-        if not (self._first and seat.turns):
+        if not self._first:
             return
         ring_id, ring = self._first
         layers = [stage.last_layer for stage in ring.stages if stage.host == seat.name]
@@ -313,7 +284,7 @@ def main(folder: Path, load_s: float, seats: list[Seat], orders: Connection) -> 
     """Each order is answered with the `Tally`. One that is a `Traffic` also starts a new one."""
 
     async def run() -> None:
-        crowd, cluster = Crowd(load_s, seats), Cluster(folder)
+        crowd, cluster = Crowd(load_s), Cluster(folder)
         cluster.follow("agent")
         cluster.follow("gateway")
 

@@ -9,8 +9,6 @@ from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
-from msgspec.structs import replace as changed
-
 from ringserve.proof.bench import players, shape
 from ringserve.proof.bench.control import nodes
 from ringserve.proof.bench.control.nodes import Seat, Tally
@@ -18,7 +16,6 @@ from ringserve.proof.bench.control.traffic import REQUEST_S, ROWS, Traffic
 from ringserve.proof.bench.meter import MachineMeter, Meter
 from ringserve.proof.bench.progress import say
 from ringserve.proof.local import LocalCluster, Node, wait_for
-from ringserve.protocol.redial import FOLLOW_S
 from ringserve.system.errors import RingserveError
 
 STAGES, LAYERS = 12, 96
@@ -40,22 +37,15 @@ class Settings:
     rings_at_a_time: int
     processes: int
     store: str
-    keyed_per_s: float = 0
-    standbys: int = 0
-    lost_hosts: int = 0
 
 
 class ControlRun:
     def __init__(self, cluster: LocalCluster, settings: Settings, stack: ExitStack) -> None:
         self._cluster, self._settings, self._stack = cluster, settings, stack
         splits = shape.fleet_splits(settings.total_stages, STAGES, LAYERS)
-        self._rings = [
-            changed(ring, standby=tuple(f"s{turn // 10}h{n}" for n in range(settings.standbys)))
-            for turn, ring in enumerate(shape.place(splits, settings.stages_per_host))
-        ]
+        self._rings = shape.place(splits, settings.stages_per_host)
         self._seats = [
             [Seat("agent", host, turn, len(self._rings)) for host in ring.hosts]
-            + [Seat("agent", host) for host in ring.standby if not turn % 10]
             for turn, ring in enumerate(self._rings)
         ] + [[Seat("gateway", f"gw{n}", n, settings.gateways)] for n in range(settings.gateways)]
         self._crowds: list[Any] = []
@@ -72,7 +62,7 @@ class ControlRun:
             self._watch(self._begin_load())
         with self._phase("idle"):
             time.sleep(min(settings.window / 3, IDLE_S))
-        self._traffic = Traffic(settings.requests_per_s, time.time(), keyed=settings.keyed_per_s)
+        self._traffic = Traffic(settings.requests_per_s, time.time())
         with self._phase("traffic"):
             self._watch(self._commands.submit(time.sleep, settings.window))
         with self._phase("report") as figures:
@@ -87,8 +77,6 @@ class ControlRun:
             self._watch(loading)
         loading = self._begin_load()
         cluster.kill(leader := self._leader())
-        lost = (host for ring in self._rings[::10] for host in ring.hosts[: settings.lost_hosts])
-        self._traffic = replace(self._traffic, lost=frozenset(lost))
         with self._phase("new_leader"):
             if len(addresses) == 1:
                 cluster.restart(leader)
@@ -113,7 +101,7 @@ class ControlRun:
         return [crowd.recv() for crowd in self._crowds]
 
     def _await_all(self) -> None:
-        count = sum(map(len, self._seats)) - len(self._traffic.lost)
+        count = sum(map(len, self._seats))
         wait_for(lambda: sum(len(t.back_s) for t in self._ask()) == count, "every node to be heard")
 
     @contextmanager
@@ -132,8 +120,6 @@ class ControlRun:
             figures |= {"joins": len(joined_s), "first_join_s": min(joined_s)}
             figures["last_join_s"] = max(joined_s)
         figures["booking_s"] = max(each.booking_s for each in tallies)
-        if binds_s := sorted(s for each in tallies for s in each.binds_s):
-            figures |= {"binds": len(binds_s), "bind_p99_s": binds_s[len(binds_s) * 99 // 100]}
         if assignments := sum(each.assignments for each in tallies):
             figures["assignment_bytes"] = sum(each.gateway_bytes for each in tallies) / assignments
         figures |= machine.shares()
@@ -147,11 +133,7 @@ class ControlRun:
             *self._rings,
             model=cluster.model(self._seed, LAYERS),
             stand_in={"load_s": settings.load_s},
-            reload={
-                "strategy": settings.strategy,
-                "rings_at_a_time": settings.rings_at_a_time,
-                "dead_rings": len(self._rings[::10]) * (settings.lost_hosts > settings.standbys),
-            },
+            reload={"strategy": settings.strategy, "rings_at_a_time": settings.rings_at_a_time},
         )
         cluster.load(plan, "--no-wait")
         return self._commands.submit(cluster.load, plan, within_s=LIMIT_S)
@@ -180,8 +162,7 @@ class ControlRun:
     def _check_usage(self) -> None:
         self._traffic = replace(self._traffic, until=time.time() + 1)
         self._ask(self._traffic)
-        # No report awaits a replaced host. A light one logs rows on, and is slow to find a ledger.
-        time.sleep(3 * FOLLOW_S if self._traffic.lost else 1)
+        time.sleep(1)
         lines = self._usage()
         sent = self._traffic.ended(self._traffic.until)
         booked = [sum(each[name] for each in lines) for name in ("completed", "rows")]

@@ -31,10 +31,6 @@ class Traffic:
     """At this Unix time a full load of requests is already running."""
     until: float = math.inf
     """At this one all that still run are completed."""
-    keyed: float = 0
-    """The requests a second that ask the loader about a key."""
-    lost: frozenset[str] = frozenset()
-    """These hosts are dead but for their usage, which keeps the totals exact."""
 
     def begun(self, by: float) -> int:
         if by < self.since:
