@@ -170,7 +170,6 @@ class LightNode:
         return control.GatewayStatus(
             clock.now(),
             sequence,
-            tuple(at for a, ring, at in rings if a.states[ring.name] == RingState.DRAINING),
             trials=tuple(control.Trial(at, b"ok") for a, r, at in rings if r.name in a.on_trial),
             healthy=tuple(at for *_, at in rings),
             fetching=self._fetching,
@@ -179,7 +178,7 @@ class LightNode:
     def _agent_status(self, sequence: int) -> control.AgentStatus:
         name, crowd, busy = self._seat.name, self._crowd, random.uniform(0.5, 0.9)
         stages, devices, reports, near = [], [], [], set[str]()
-        for _, ring, at in self._rings():
+        for assigned, ring, at in self._rings():
             for index in (i for i, host in enumerate(ring.stage_hosts) if host == name):
                 stages.append(
                     control.StageStatus(at, index, "ready", 1, busy=busy, fixed_s=0.008, row_s=4e-5)
@@ -188,7 +187,9 @@ class LightNode:
                 )
                 devices.append(control.DeviceStatus(ring.name, index, None, 1, 1, {}))
             if ring.head == name:
-                reports.append(RingReport(at, clock.now(), crowd.is_loaded(at, *ring.hosts)))
+                healthy, state = crowd.is_loaded(at, *ring.hosts), assigned.states[ring.name]
+                drained = state == RingState.DRAINING
+                reports.append(RingReport(at, clock.now(), healthy, drained=drained))
             near.update(*(link for link in links(ring) if name in link))
         near.discard(name)
         staging = self._known.staging if self._known else ()
