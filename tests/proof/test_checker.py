@@ -248,6 +248,22 @@ def test_a_key_may_be_forgotten_with_every_copy_of_the_log_but_an_id_may_not(hon
         assert rules(honest | by_key | excuse | wiped) == {(4, "two answers")}
 
 
+def test_a_host_freed_from_an_amended_model_may_stand_by_for_one_that_shares_its_standby(models):
+    mine, theirs = (ring("east", "h1", 4, standby="s1"),), (ring("east", "h3", 4, standby="s1"),)
+    amended = LoadCommand(0, 1, models[2], (), 2, True, name="b", past_rings=theirs)
+    events = {
+        "mine": LoadCommand(0, 1, models[1], mine, 1, True, name="a"),
+        "amended": amended,
+        "fault": Fault(2, 9, "kill", "agent", "h3"),
+        "freed": Processes(3, (StageProcess(2, "east", 0, "s1", 20),)),
+        "taken": Processes(10, (StageProcess(1, "east", 0, "h3", 30),)),
+    }
+    assert rules(events) == set()
+    unshared = replace(amended, past_rings=(ring("east", "h3", 4, standby="s2"),))
+    assert rules(events | {"amended": unshared}) == {(3, "misplaced stage")}
+    assert rules(events | {"freed": Processes(3, ())}) == {(3, "misplaced stage")}
+
+
 def test_an_amendment_changes_what_is_planned(honest, models):
     west = (StageProcess(2, "west", 0, "h3", 30),)
     honest["amend"] = LoadCommand(20, 21, models[2], (ring("west", "h3", 4),), 2, True, amends=True)

@@ -108,6 +108,8 @@ class LoadCommand(Struct, frozen=True, tag=True):
     """It changes the rings of a generation that is already live."""
     name: str = ""
     """The model's name in requests. A history with only one model may leave it out."""
+    past_rings: tuple[Ring, ...] = ()
+    """If `rings` is empty because of amendments: every ring that the generation has had."""
 
 
 class UnloadCommand(Struct, frozen=True, tag=True):

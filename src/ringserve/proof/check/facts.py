@@ -103,7 +103,7 @@ class Facts:
             for load in self.loads
             if load.generation
             if load.generation == generation or not self.is_of(generation, load.name)
-            for other in load.rings
+            for other in load.rings or load.past_rings
             if not set(other.standby).isdisjoint(ring.standby)
         ]
 

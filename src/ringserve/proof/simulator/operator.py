@@ -41,7 +41,8 @@ class Operator(Process):
         """How many commands are yet to be given."""
         self.undrained_at: dict[str, float] = {}
         self.generations: dict[int, Plan] = {}
-        self.amended: set[int] = set()
+        self.amended: dict[int, list[Ring]] = {}
+        """For each generation that an operator has tried to amend, the rings to be added."""
         self.spares: tuple[str, ...] = ()
         """If there are any, they get no stages, and are every ring's standbys."""
         self._site = site
@@ -315,7 +316,7 @@ class Operator(Process):
                 added = [self._ring(random.choice(free))] * (not kept or self.world.chance(0.6))
                 limits = replace(load.plan.limits, sessions=load.plan.limits.sessions + 1)
                 plan = replace(load.plan, rings=(*kept, *added), limits=limits)
-                self.amended.add(load.generation)
+                self.amended.setdefault(load.generation, []).extend(added)
                 amend = say.Amend(plan, load.pin, beside=True, if_generation=load.generation)
                 self.ask(amend, partial(saved, load.plan, plan))
 

@@ -132,7 +132,8 @@ def _strike_anywhere(cluster: Cluster, rules: Rollbacks) -> None:
 def _for_the_checker(cluster: Cluster, load: LoadCommand) -> LoadCommand:
     # The checker knows one placement for a generation. `unsettled` checks those with several.
     if load.generation in cluster.operator.amended:
-        load = replace(load, rings=())
+        added = cluster.operator.amended[load.generation]
+        load = replace(load, rings=(), past_rings=(*load.rings, *added))
     if cluster.site.renames and load.complete and _may_be_another_model(cluster, load):
         load = replace(load, complete=False)
     return load
