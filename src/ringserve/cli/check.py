@@ -42,7 +42,7 @@ class Comparison(Struct):
     """For a swap: how long no ring will answer."""
     advice: list[str] = []
     misfit: str = ""
-    """Why its devices cannot hold it beside the running generations."""
+    """Why the plan does not fit on its devices beside the running generations, or empty."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -157,7 +157,7 @@ def _placed(args: argparse.Namespace, plan: Plan) -> Plan:
 
 
 def _read(args: argparse.Namespace) -> tuple[Plan, Pin, memory.Footprints]:
-    """Also return what this machine can tell of each stage's memory."""
+    """Read the plan and its pin, and each stage's memory footprint if this machine can tell."""
     if args.config_only and (args.hosts or args.manifest):
         raise RingserveError("--config-only goes with neither --hosts nor --manifest")
     if args.config_only:

@@ -11,7 +11,7 @@ from ringserve.system import clock
 
 PROGRESS_GAP_S = 2.0
 REPEAT_S = 8.0
-"""A load's figures are told again this much later, even if it waits for the same thing."""
+"""A load's progress is printed again after this long, even if it waits for the same thing."""
 
 
 def how_far(progress: LoadProgress) -> str:

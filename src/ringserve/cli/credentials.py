@@ -14,7 +14,7 @@ from ringserve.system.errors import RingserveError
 HANDSHAKES_END_S = 1.0
 """Between the steps of --all, so that a handshake under way does not straddle two of them."""
 STORE_FOLLOWS_S = 20.0
-"""Likewise, so that every member of a replicated store has taken up the step."""
+"""The same pause with a replicated store, so that every member has applied the step."""
 NEWS = {
     "prepare": "Step 1 of 3: the new authority is trusted beside the old.",
     "switch": "Step 2 of 3: links move to the new credentials.",

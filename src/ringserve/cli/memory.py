@@ -27,12 +27,12 @@ Footprints = Callable[[str, Stage], Footprint | None]
 
 
 class Need(Struct):
-    """One host's. The sizes of what it has are 0 where they are unknown."""
+    """One host's memory needs. Its capacities are 0 where they are unknown."""
 
     needs_bytes: int = 0
-    """Of host memory, for running stages."""
+    """Host memory for running stages."""
     staged_bytes: int = 0
-    """Of host memory, for weights that wait: a standby's always, and others' during a reload."""
+    """Host memory for staged weights: always on a standby, and elsewhere during a reload."""
     mirror_bytes: int = 0
     host_cache_bytes: int = 0
     """The most that the cache's second tier takes. It uses only memory that is spare."""
@@ -58,7 +58,7 @@ class StageNeed(Struct):
 
     @property
     def cells(self) -> list[str]:
-        """In the unit of `device_gb`."""
+        """Table cells, in the decimal GB of `device_gb`."""
         return [f"{size / 1e9:.4g} GB" for size in astuple(self)]
 
 
@@ -72,9 +72,9 @@ class Loan(Struct):
     """What an overlap reload to other weights of the same shape takes from one ring's cache."""
 
     borrowed_bytes: int
-    """For the new weights, on the ring's fullest device."""
+    """The cache that the new weights displace on the ring's fullest device."""
     shared_cache_rows: int
-    """What the two generations then hold together."""
+    """The cache rows that the two generations then share."""
     fits: bool
 
 
@@ -171,7 +171,7 @@ def _standing_by(
 
 
 def shortfalls(found: Mapping[str, Need], gives_way: Callable[[Need], bool]) -> Iterator[str]:
-    """`gives_way` says whether what a host holds now would make room."""
+    """Describe each shortage. `gives_way` says whether a host's present stages would be freed."""
     for host, need in found.items():
         if need.counted:
             continue

@@ -24,7 +24,7 @@ from ringserve.system.errors import OptionError
 
 ASSUMED_BITS_PER_S = 10e9
 PAYLOAD_SHARE = 1448 / 1514
-"""Of an Ethernet frame with TCP, at an MTU of 1,500."""
+"""The share of an Ethernet frame that is TCP payload, at an MTU of 1,500."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -63,7 +63,7 @@ def demand(mix: str) -> Demand:
 def goodput(
     args: argparse.Namespace, plan: Plan, pin: Pin, checked: HostsChecked | None
 ) -> tuple[list[Forecast], str]:
-    """Each ring's forecast, and what they rest on or why there are none."""
+    """Return each ring's forecast, and a line that gives their basis or says why there are none."""
     wanted = demand(args.mix)
     layer_cost, costs_source = _layer_costs(args, plan, pin, checked)
     link, links_source = _links(args, plan, checked)

@@ -96,7 +96,7 @@ def run(args: argparse.Namespace) -> None:
 
 
 def _repeat(client: Client, args: argparse.Namespace, given: tuple[Plan, Pin] | None) -> None:
-    """The first command may have been cut off, even between stopping all and saving its plan."""
+    """Finish a recent recovery. Its command may have been interrupted before it saved its plan."""
     history = client.call(GetHistory(), History)
     recent = takewhile(lambda event: event.at > time.time() - REPEAT_S, reversed(history.events))
     last = next((event for event in recent if event.action == "recover"), None)
@@ -186,7 +186,7 @@ def _shown(offer: Offer) -> list[str]:
 
 
 def _check_hosts(client: Client, plan: Plan, pin: Pin) -> None:
-    """All that runs is stopped before the plan is loaded, so a mistake must show first."""
+    """Check the plan on its hosts first, since recovering with a plan stops everything."""
     checked = client.call(CheckHosts(plan, pin, may_fetch=False), HostsChecked)
     verdicts = *checked.errors.items(), *checked.gateways.items()
     if faults := [f"{name}: {error}" for name, error in verdicts if error]:

@@ -190,7 +190,7 @@ class Control:
         label: str = "",
         next: bool = False,
     ) -> Saved:
-        """The rest of `load`, for a model that this process has pinned."""
+        """The second half of `load`: save a plan whose model this process has already pinned."""
         link = self.link
         if amend:
             amendment = operator.Amend(plan, pin, awaits_moves, beside, private_url, **change)
@@ -326,7 +326,7 @@ class Control:
     def running_load(
         self, plan: Plan, which: Literal["newest", "today"], pin: Pin | None, *, replaces: bool
     ) -> Fetched:
-        """Of the plan's model, or else of the only one, if the plan is to replace that."""
+        """Fetch the load of the plan's model, or with `replaces` that of the only live model."""
         compared = (plan, pin) if pin else None
         fetched = self.link.call(GetLoad(which, plan.name, compared), Fetched)
         if fetched.load is None and replaces and len(fetched.models) == 1:
@@ -349,7 +349,7 @@ class Control:
             raise RefusedError(f"generation {generation} is of model {named.plan.name!r}")
 
     def held(self, model: str, action: str) -> int:
-        """The load that is held, or else the one to which `action` was the last thing done."""
+        """The canary's generation or, for a repeated command, the one that `action` ended."""
         fetched = self.link.call(GetLoad("newest", model), Fetched)
         load = fetched.load
         if model not in fetched.models and (model or len(fetched.models) > 1) and not load:

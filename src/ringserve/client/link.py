@@ -40,9 +40,9 @@ from ringserve.system.errors import OptionError, RingserveError
 from ringserve.system.files import write_durably
 
 PATIENCE_S = 6.0
-"""How long a command that does not wait gives the loader: enough for a standby to take over."""
+"""How long a link that is not `patient` waits for a loader. A standby takes over in less."""
 QUIET_S = 1.0
-"""A shorter wait is not worth a mention."""
+"""A wait is reported only once it has lasted this long."""
 LEDGER_TRIES = 3
 INCURABLE = ("wire version", "another cluster", "credential", "certificate")
 """Words of the handshake's refusals that no amount of waiting will change."""
@@ -95,7 +95,7 @@ class LoaderLink:
         self._highest = self.cluster.folder / "highest-generation"
 
     def report(self, text: str, load: LoadProgress | None = None) -> None:
-        """Hears what a request waits for, about once a second. It may raise to stop waiting."""
+        """Told about once a second what a request waits for. It may raise to stop waiting."""
 
     def new_id(self) -> int:
         return self.change_id or 1 + secrets.randbelow(2**63 - 1)
@@ -110,7 +110,7 @@ class LoaderLink:
 
     @property
     def highest_generation(self) -> int:
-        """The highest that this folder has seen. It outlives a journal that is lost or restored."""
+        """The highest generation that this cluster folder has seen. It outlives a lost journal."""
         try:
             return int(self._highest.read_text())
         except (OSError, ValueError):

@@ -32,7 +32,7 @@ _DEFAULTS: dict[str, Any] = {
     ],
 }
 _closing: set[asyncio.Task[None]] = set()
-"""The loop itself keeps no task alive."""
+"""References to running tasks, which the event loop holds only weakly."""
 T = TypeVar("T")
 
 
@@ -119,7 +119,7 @@ class _Exchange(httpx2.AsyncByteStream):
         await self._hang_up()
 
     async def _hang_up(self) -> None:
-        """This goes on by itself if the caller is cancelled meanwhile."""
+        """Close the current attempt. The closing continues if the caller is cancelled."""
         sending, self._sending = self._sending, None
         if sending:
             _closing.add(closing := asyncio.create_task(_close(sending)))
@@ -156,7 +156,7 @@ class _Exchange(httpx2.AsyncByteStream):
             raise
 
     async def _race(self, first: asyncio.Task[httpx2.Response]) -> asyncio.Task[httpx2.Response]:
-        """Also ask other gateways, which may refuse. Return the try that counts, once it ends."""
+        """Hedge by sending the request to other gateways too. Return the attempt that wins."""
         if not await self._attempts.move_on():
             await asyncio.wait([first])
             return first
@@ -173,7 +173,7 @@ class _Exchange(httpx2.AsyncByteStream):
             await asyncio.gather(*(_close(each) for each in tries if each is not winner))
 
     async def _send_beside(self, first: asyncio.Task[httpx2.Response]) -> httpx2.Response:
-        """A 429 or a restart passes, and the caller cannot retry while `first` hangs."""
+        """Retry other gateways through 429s and restarts: the caller cannot while `first` hangs."""
         while True:
             try:
                 response = await self._send_to_any()

@@ -1,1 +1,1 @@
-"""Judging a cluster from outside: throw-away clusters, recorded histories and their checker."""
+"""Tools that test a cluster from outside: the drill, benchmarks, simulator and history checker."""

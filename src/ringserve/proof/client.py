@@ -21,7 +21,7 @@ from ringserve.proof.history import Chunk, Exchange, Outcome, now
 from ringserve.protocol.tcp import keep_alive
 
 PATIENCE_S = 150.0
-"""Silence for this long is a hang. A comment that keeps the stream alive is silence too."""
+"""A request that gets no event for this long has hung. Keep-alive comments do not count."""
 IDLE_S = 2
 """An older idle connection is dropped, since its gateway could close it under a new request."""
 
@@ -37,7 +37,7 @@ class Request:
     event_id: str = ""
     """The event after which to resume."""
     with_copy: Callable[[bytes], bytes] | None = None
-    """If the client keeps a copy of the stream's tokens, this adds it to the body."""
+    """Adds the client's copy of the stream's tokens to the body, if the client keeps one."""
 
     def encode(self) -> bytes:
         url = urlsplit(self.gateway)
@@ -109,12 +109,12 @@ class Call:
         self.began_at = self.heard_at = now()
         self.ended: asyncio.Future[Exchange] = asyncio.Future()
         self.answered: asyncio.Future[None] = asyncio.Future()
-        """It has its status line, or has ended."""
+        """Resolves when the status line arrives, or the request ends."""
         self.sift: Callable[[bytes], bytes] = bytes
-        """Takes each part of a stream, and returns what is to be read."""
+        """Filters a stream's bytes before they are parsed."""
         self.resumes = 0
         self.last_event_id = ""
-        """A client that resumes streams sets these two."""
+        """Only `ResumingClient` sets `resumes` and `last_event_id`."""
 
     def note_answer(self) -> None:
         if not self.answered.done():
@@ -124,7 +124,7 @@ class Call:
         self.end("hung_up")
 
     def end(self, outcome: Outcome, error: str = "") -> None:
-        """Only the first ending counts."""
+        """Record the outcome. Later calls are ignored."""
         if self.ended.done():
             return
         generation = _number(self.headers.get(b"ringserve-generation", b"").decode())
@@ -148,7 +148,7 @@ class Call:
         self.note_answer()
 
     def take(self, data: bytes, failure: Outcome) -> None:
-        """Take one event of a stream, or a whole body. An error in it ends with `failure`."""
+        """Parse one stream event or a whole body. An error object ends the call with `failure`."""
         self.heard_at = now()
         event = _decode_event(data)
         if event.error:
@@ -172,7 +172,7 @@ def _number(text: str) -> int | None:
 
 class _Connection(asyncio.Protocol):
     def __init__(self, call: Call, idle: "deque[_Connection] | None") -> None:
-        """After each whole answer, it joins `idle` if there is one."""
+        """After each complete response, the connection returns to the pool `idle`, if given."""
         self.call = call
         self._idle = idle
         self._parser = httptools.HttpResponseParser(self)
@@ -227,7 +227,7 @@ class _Connection(asyncio.Protocol):
 
 
 class Client:
-    """Use it inside one event loop."""
+    """Sends recorded requests. Use each instance from one event loop only."""
 
     def __init__(self, *, reuse_connections: bool, patience_s: float = PATIENCE_S) -> None:
         self.calls: dict[Call, None] = {}

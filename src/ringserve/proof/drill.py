@@ -31,7 +31,7 @@ from ringserve.system.errors import RingserveError
 
 SPARE = "drill-spare"
 MODELS = 3
-"""A stand-in's reloads go round this many sets of weights. Other models reload their own."""
+"""Reloads of the stand-in cycle through this many sets of weights. Other models have one set."""
 RESOURCES_S = 2.0
 AUDIT_S = 5.0
 RECOVER_S = 1.0
@@ -40,7 +40,7 @@ SOAK_RELOADS = 16
 SOAK_MIX = Mix(keyed=0.01, pause_s=0.2, several=0.05)
 """Few keys, since each is kept for a day."""
 SOAK_BOUNDS = {"RINGSERVE_CONVERSATIONS": "2048", "RINGSERVE_USAGE_LOG_GIB": "0.00025"}
-"""The nodes' environment. With the default bounds, these would take days to level off."""
+"""Small limits for the nodes' environment. Under the defaults, use would grow for days."""
 TENANTS = ("north", "south", "west")
 
 
@@ -88,7 +88,7 @@ class Drill:
         clients: int,
         tell: Callable[[float, Strike], None],
     ) -> None:
-        """Strike for that long, heal everything, and wait for the cluster to converge by itself."""
+        """Inject faults for `seconds`, heal them all, and wait for the cluster to converge."""
         cluster = self.cluster
         victims = {
             role: [node.name for node in cluster.role(role)]
@@ -181,14 +181,14 @@ class Drill:
         return generation
 
     def _sample(self) -> Resources:
-        """Less the clients' open connections, whose number would hide a few leaked descriptors."""
+        """Sample resources. Client connections are subtracted, since they would hide a leak."""
         sample = resources(self.cluster)
         if "gateway" in sample.descriptors:
             sample.descriptors["gateway"] -= len(self.trial.traffic.calls)
         return sample
 
     def _limit_ledger(self) -> None:
-        """To what it has. Under a lower limit it would hold its last ten minutes, however busy."""
+        """Cap the ledger at its present size, so that its disk use stops growing."""
         answered = {each.completion for each in list(self.trial.traffic.exchanges)}
         self.cluster.run("usage", "--keep", max(FEWEST_KEPT, len(answered)))
 
@@ -205,13 +205,13 @@ class Drill:
                 usage(self.cluster)
 
     def _keep_recovering(self) -> None:
-        """One lost disk needs no operator, but strikes that overlap can destroy most copies."""
+        """Act as the operator if overlapping faults have destroyed most copies of the log."""
         while not self._stop.wait(RECOVER_S):
             if self._wiped:
                 self._recovered()
 
     def _recovered(self) -> bool:
-        """Do what `status` asks. Say whether it asks nothing, and every node is in contact."""
+        """Run any `recover` or `forget` that `status` asks for. True once all nodes are back."""
         cluster = self.cluster
         status = cluster.status()
         kinds = {problem["kind"] for problem in status.get("problems", ())}
@@ -321,7 +321,7 @@ class Drill:
             cluster.restart(victim)
 
     def _replace(self, host: str, for_s: float) -> None:
-        """There and back. Either may be refused, as when the spare is in use or a node is down."""
+        """Move a host to the spare and back. The loader may refuse either move during a fault."""
         if not self.cluster.replace(host, SPARE, within_s=self._load_s).error:
             self._stop.wait(for_s)
             self.cluster.replace(SPARE, host, within_s=self._load_s)

@@ -77,7 +77,7 @@ class Exchange(Struct, frozen=True, tag=True):
 
     @property
     def text(self) -> str:
-        """Of its first choice."""
+        """The text of the first choice."""
         return "".join(chunk.text for chunk in self.chunks if not chunk.choice)
 
     @property
@@ -102,10 +102,10 @@ class LoadCommand(Struct, frozen=True, tag=True):
     generation: int | None
     """None if the command never told. The load may have been saved all the same."""
     complete: bool
-    """It reported that the load serves and that its model's older generations are retired."""
+    """The command reported that the load serves, and that older generations are retired."""
     error: str = ""
     amends: bool = False
-    """It changes the rings of a generation that is already live."""
+    """The command amends the rings of a generation that is already live."""
     name: str = ""
     """The model's name in requests. A history with only one model may leave it out."""
     past_rings: tuple[Ring, ...] = ()
@@ -119,7 +119,7 @@ class UnloadCommand(Struct, frozen=True, tag=True):
     error: str = ""
     unconfirmed_hosts: tuple[str, ...] = ()
     doubled_hosts: tuple[str, ...] = ()
-    """Names with a second machine that the loader did not hear. Its stages may stay, but silent."""
+    """Host names that a second, unreachable machine also had. Its fenced stages may stay."""
 
 
 class ReplaceCommand(Struct, frozen=True, tag=True):
@@ -139,18 +139,18 @@ class StageProcess(Struct, frozen=True, order=True, array_like=True):
 
 
 class Processes(Struct, frozen=True, tag=True):
-    """The operating system's stage processes at one instant. They stay so until the next list."""
+    """The stage processes that ran at one instant. The list holds until the next one."""
 
     at: float
     stages: tuple[StageProcess, ...]
     hosts: tuple[str, ...] | None = None
     """The hosts that the list covers, if not all."""
     took_s: float = 0
-    """How long it took to read. It may show what happened in that time."""
+    """How long listing them took. The list may include changes within that time."""
 
 
 class Fault(Struct, frozen=True, tag=True):
-    """A span of time in which a node, a place or the store was not in order."""
+    """A period in which a node, a stage or the store was faulty."""
 
     at: float
     ended_at: float
@@ -192,7 +192,7 @@ class UsageReport(Struct, frozen=True, tag=True):
 
 
 class Resources(Struct, frozen=True, tag=True):
-    """What the cluster's processes hold, by role: for soaks, not for a promise."""
+    """Resource use by role. A soak judges it, and the checker ignores it."""
 
     at: float
     memory_bytes: dict[str, int]

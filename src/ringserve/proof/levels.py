@@ -45,7 +45,7 @@ def judge(samples: Sequence[Resources]) -> list[Level]:
 def _level(
     name: str, values: Sequence[float], least: float, share: float = NOISE, swings: bool = False
 ) -> Level:
-    """A rise of `least` is noise, however small the level."""
+    """Compare the last two quarters. A rise of up to `least` always counts as noise."""
     count = len(values)
     quarters = [values[count * n // 4 : count * (n + 1) // 4] for n in range(4)]
     low, third, high = quantiles(quarters[2])

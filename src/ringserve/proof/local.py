@@ -34,7 +34,7 @@ from ringserve.protocol.plan.schema import Ring
 from ringserve.system.errors import RingserveError
 
 HANG_S = 120.0
-"""How long anything may take before it counts as hung. It is no aim for speed."""
+"""The timeout after which any step counts as hung. It is not a performance target."""
 RINGSERVE = (sys.executable, "-m", "ringserve")
 Role = Literal["loader", "agent", "gateway", "etcd"]
 T = TypeVar("T")
@@ -62,12 +62,12 @@ class Node:
     """The kinds of fault that are not yet healed, and when each began."""
     relay: Relay | None = None
     copied_at: float = 0
-    """When the old disk that it was last given had been copied."""
+    """When the copy that last replaced its disk was taken."""
     inherited: list[psutil.Process] = field(default_factory=list)
-    """What its earlier processes had started, which the next one may adopt."""
+    """Processes that the node's earlier incarnations started, and that the next one may adopt."""
 
     def family(self) -> list[psutil.Process]:
-        """The node's process and all that it has started or adopted: for an agent, the host."""
+        """The node's process and all its descendants. For an agent, that is the whole host."""
         found = []
         for process in filter(alive, [self.process, *self.inherited]):
             with suppress(psutil.NoSuchProcess):
@@ -79,7 +79,7 @@ class LocalCluster:
     """Commands and faults are noted in `history`. A node is given as a `Node` or by name."""
 
     def __init__(self, root: Path, command: Sequence[str] = RINGSERVE) -> None:
-        """`command` may be that of another installation."""
+        """`command` runs ringserve, and may name another installation."""
         self.root = root.resolve()
         self.command = command
         self.machines: Network | None = None
@@ -88,7 +88,7 @@ class LocalCluster:
         self.history: list[Event] = []
         self.nodes: list[Node] = []
         self.gateways: list[str] = []
-        """Their URLs, in the order of `role("gateway")`."""
+        """The gateways' URLs, in the order of `role("gateway")`."""
         self.family = Family(self.root / ".home")
         self.launcher: subprocess.Popen[str] | None = None
         self._started: set[subprocess.Popen[str]] = set()
@@ -179,7 +179,7 @@ class LocalCluster:
         )
 
     def adopt(self) -> None:
-        """Take the nodes that `up` has listed in the cluster folder."""
+        """Read the gateways and nodes from the `nodes.json` that `up` wrote."""
         described = json.loads((self.folder / "nodes.json").read_bytes())
         self.gateways = described["gateways"]
         self.nodes = []
@@ -290,7 +290,7 @@ class LocalCluster:
         return self.json("recover", *options, *([] if "--plan" in options else ["--yes"]))
 
     def problems(self) -> list[str]:
-        """Their kinds, or none while no loader answers."""
+        """The kinds of problem that `status` lists. Empty while no loader answers."""
         return [problem["kind"] for problem in self.status().get("problems", ())]
 
     def role(self, role: str) -> list[Node]:
@@ -333,7 +333,7 @@ class LocalCluster:
             send_signal(node.family(), signal.SIGSTOP)
 
     def resume(self, which: Node | str) -> None:
-        """SIGCONT, stages first: they must hold back with no help from their agent."""
+        """SIGCONT a node. Its stages resume first, so that they must fence themselves."""
         node = self.node(which)
         send_signal(node.family()[::-1], signal.SIGCONT)
         self._healed(node, "pause")
@@ -430,7 +430,7 @@ class LocalCluster:
         )
 
     def down(self) -> list[str]:
-        """Stop all that was started. Kill, and return, whatever is left after that."""
+        """Stop the cluster. Kill the processes that outlive it, and return their titles."""
         send_signal(self.family.members(thorough=True), signal.SIGCONT)
         for node in self.nodes:
             self._healed(node)

@@ -74,7 +74,7 @@ class Packets:
 
     matches: Sequence[str]
     between_machines: bool
-    """Leave out those to and from the bridge itself."""
+    """Exempt the packets to and from the bridge itself, where loaders and gateways run."""
 
 
 class Network:
@@ -121,7 +121,7 @@ class Network:
         return str(SUBNET[number])
 
     def introduce(self) -> None:
-        """Tell each machine all hardware addresses. Linux learns at most 1,024 for them all."""
+        """Add static ARP entries everywhere, since Linux learns only 1,024 in all namespaces."""
         for machine in "", *self._numbers:
             device = "eth0" if machine else "bridge"
             commands = (
@@ -139,7 +139,7 @@ class Network:
 
     @contextmanager
     def on(self, machine: str) -> Iterator[None]:
-        """What the block starts runs on that machine. Any other name means the bridge."""
+        """Enter the machine's namespace for the block. An unknown name means the bridge's."""
         self.move_to(machine)
         try:
             yield
@@ -150,7 +150,7 @@ class Network:
         _checked(_libc.setns(self._namespaces.get(machine, self._bridge), _CLONE_NEWNET))
 
     def shape(self, machine: str, bits_per_s: float) -> None:
-        """Limit what the machine sends."""
+        """Limit the machine's outgoing bandwidth."""
         limit = f"tbf rate {bits_per_s:.0f}bit burst 256k latency 20ms"
         with self.on(machine):
             _batch("tc", f"qdisc replace dev eth0 root {limit}")
@@ -187,7 +187,7 @@ class Network:
 
     @contextmanager
     def dropping(self, machine: str, packets: Packets) -> Iterator[None]:
-        """The machine's port loses these packets, in both directions, and tells nobody."""
+        """Silently drop these packets at the machine's switch port, in both directions."""
         port = self._port(machine)
         places = {f"dev {port} ingress prio 1": "dst", f"dev {port} egress prio 1": "src"}
         commands = []
@@ -221,7 +221,7 @@ class Network:
             _batch("tc", *commands)
 
     def unplug(self, machine: str) -> None:
-        """Nobody is told: no reset or end of file leaves the machine any more."""
+        """Take the machine's link down, so that no TCP reset or FIN reaches its peers."""
         _batch("ip", f"link set {self._port(machine)} down")
 
     def plug_in(self, machine: str) -> None:

@@ -23,16 +23,16 @@ class Mix:
     """A client's mean pause between requests."""
     unstreamed: float = 0.2
     may_stop: float = 0.3
-    """With stop strings, or an end that the model may choose."""
+    """The share with stop strings, and which the model may end early."""
     plain: float = 0.1
-    """For `/v1/completions`."""
+    """The share that goes to `/v1/completions` instead of chat."""
     several: float = 0
-    """With `n` above 1 or a list of prompts. Each of those is two to six sessions."""
+    """The share with `n` above 1 or a list of prompts. Each is two to six sessions."""
     shared_prefix: float = 0.3
     next_turn: float = 0.3
     keyed: float = 0.15
     resent: float = 0.1
-    """Of the answered ones. A request whose connection broke is always resent."""
+    """The share of answered requests that is sent again. A broken one is always sent again."""
     hung_up: float = 0.05
 
     def _length(self, random: Random, median: int) -> int:
@@ -74,5 +74,5 @@ class Mix:
 
 
 def text(random: Random, tokens: int) -> str:
-    """Words that no other prompt starts with."""
+    """Random words, so that the prompt shares no cached prefix with another."""
     return " ".join(f"w{random.getrandbits(40):x}" for _ in range(tokens))

@@ -43,7 +43,7 @@ def bodies_alone(body: Body) -> list[Body]:
 
 
 def choices_of(exchange: Exchange) -> list[Exchange]:
-    """Each choice as an exchange of its own, whose counts of tokens are still those of all."""
+    """Split an exchange into one per choice. Each keeps the whole request's token counts."""
     bodies = bodies_alone(exchange.body)
     if len(bodies) == 1:
         return [exchange]
@@ -55,7 +55,7 @@ def choices_of(exchange: Exchange) -> list[Exchange]:
 
 
 def mixed_generations(exchange: Exchange) -> str:
-    """What is wrong, unless the header and every chunk name one generation."""
+    """An explanation if the header and the chunks do not all name one generation, else empty."""
     named = {exchange.generation, *(chunk.generation for chunk in exchange.chunks)}
     if None in named or len(named) > 1:
         return f"the header and chunks name the generations {sorted(named, key=str)}"
@@ -64,7 +64,7 @@ def mixed_generations(exchange: Exchange) -> str:
 
 class Oracle:
     def __init__(self, open_model: Callable[[str], Reference] | None = None) -> None:
-        """`open_model` turns a history's name for some weights into them. By default, a folder."""
+        """`open_model` opens a model by its name in the history, which by default is a folder."""
         self._open = open_model or (lambda folder: Reference(Path(folder)))
         self._references: dict[str, Reference] = {}
 
@@ -111,7 +111,7 @@ class Oracle:
         raise AssertionError("the reference ends every answer")
 
     def difference(self, model: str, exchange: Exchange) -> str:
-        """What is wrong with the answer, if anything. One that was cut must be a prefix."""
+        """How the answer differs from the reference, or empty. A partial one must be a prefix."""
         choices, tokens = choices_of(exchange), 0
         if any(chunk.choice >= len(choices) for chunk in exchange.chunks):
             return f"it has more than {len(choices)} choices"

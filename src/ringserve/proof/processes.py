@@ -16,7 +16,7 @@ import psutil
 from ringserve.proof.history import StageProcess
 
 _UNDERTAKER = 'read _; for p in /proc/[0-9]*; do [ $p/cwd -ef "$0" ] && kill -9 ${p#/proc/}; done'
-"""Waits for its input to close, as it does however the owner dies, and then kills the family."""
+"""A script that kills the cluster's processes when its input closes, so also if the owner dies."""
 
 
 class Family:
@@ -48,7 +48,7 @@ class Family:
             return False
 
     def members(self, *, thorough: bool = False) -> list[psutil.Process]:
-        """The living processes. Strangers are looked at only at first, unless `thorough`."""
+        """The cluster's live processes. Unless `thorough`, only new pids are examined."""
         with self._lock:
             # A process that was just forked has yet to change directory, so one look is too few.
             self._looks = {pid: self._looks.get(pid, 0) + 1 for pid in psutil.pids()}
@@ -78,7 +78,7 @@ class Family:
 
 
 def stages_on_this_machine(host: str) -> list[StageProcess]:
-    """For a machine that is one host of a real cluster."""
+    """Every stage on this machine, labelled with `host`. For one host of a real cluster."""
     found = _stages(psutil.process_iter(), lambda process: host)
     return sorted(stage for stage in found if os.path.exists(f"/proc/{stage.pid}/cwd"))
 
@@ -105,7 +105,7 @@ def title(process: psutil.Process) -> str:
 
 
 def alive(process: psutil.Process) -> bool:
-    """Whether the process still holds anything. A zombie's other threads may keep its sockets."""
+    """False once the process has fully exited. A zombie's other threads may still hold sockets."""
     try:
         return process.is_running() and (
             process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1

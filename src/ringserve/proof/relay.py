@@ -18,11 +18,11 @@ DELAYS: dict[str, Callable[[int], float]] = {
     "lose-bursts": lambda size: RESEND_S if random.random() < LOST_SHARE else 0,
     "slow-link": lambda size: size / SLOW_BYTES_PER_S,
 }
-"""For each fault of a network, how long TCP holds up a write of that many bytes."""
+"""For each network fault, the delay that TCP would add to a write of a given size."""
 
 
 class Relay:
-    """Others dial `address`, in place of the node's own."""
+    """Forwards the connections to `address` to the node at `target`."""
 
     def __init__(self, target: str) -> None:
         self._target = split_address(target)
@@ -35,7 +35,7 @@ class Relay:
         threading.Thread(target=self._accept, daemon=True).start()
 
     def stall(self, *directions: str) -> None:
-        """Hold what goes "in" to the node, or comes "out", as a network that drops packets does."""
+        """Hold back the data going "in" to the node or "out" of it, as packet loss would."""
         for direction in directions:
             self._flows[direction].clear()
 
@@ -45,7 +45,7 @@ class Relay:
 
     @contextmanager
     def sick(self, kind: str) -> Iterator[None]:
-        """Hold up what passes, either way, by one of the `DELAYS`."""
+        """Delay the data in both directions by `DELAYS[kind]`, for the length of the block."""
         ended = threading.Event()
         self._sickness = kind, ended
         try:
@@ -55,7 +55,7 @@ class Relay:
             ended.set()
 
     def reset(self) -> int:
-        """Break every link, losing what it holds. Return how many there were."""
+        """Reset every connection, discarding its data. Return how many there were."""
         sockets = list(self._sockets)
         _shut(*sockets)
         return len(sockets) // 2

@@ -34,12 +34,12 @@ KINDS = {
     "reload": ("", 4),
     "unload": ("", 1),
 }
-"""Each kind's victim, and how often it comes up in one round of all kinds."""
+"""For each kind of fault: its victim's role, and its count in one deck of all kinds."""
 AT_ONCE = 3
 LOST_S = 20
-"""How late a lost host wakes."""
+"""How long a lost host stays paused."""
 LENGTHS_S = (0.2, 1, 2, 3, 5, 8, 20)
-"""How long a fault may last: on both sides of the lease, and of the loader's patience."""
+"""The durations of faults: shorter and longer than the lease and the loader's timeouts."""
 
 
 @dataclass(frozen=True)
@@ -49,13 +49,13 @@ class Strike:
     kind: str
     victim: str
     choice: int
-    """Decides whatever depends on the cluster's state, such as which of a host's stages."""
+    """A random number for choices that depend on the cluster's state, such as which stage."""
 
 
 def draw(
     seed: int, seconds: float, gap_s: float, kinds: Sequence[str], victims: Mapping[str, list[str]]
 ) -> list[Strike]:
-    """Kinds are dealt like cards, so even a short drill meets many. No victim has two at once."""
+    """Draw kinds without replacement, so that a short drill has many. No victim has two at once."""
     random = Random(seed)
     strikes: list[Strike] = []
     deck: list[str] = []

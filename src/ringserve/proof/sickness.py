@@ -1,4 +1,4 @@
-"""Faults that leave a host sick but not dead. Each lasts for a `with` block."""
+"""Gray failures: faults that degrade a host or a stage without killing it."""
 
 import ctypes
 import os

@@ -1,4 +1,4 @@
-"""Recording clients. They run on a thread of their own, so that a scenario reads top to bottom."""
+"""Recording clients for drills and tests. They run on a thread, so callers need no asyncio."""
 
 import asyncio
 import math
@@ -20,7 +20,7 @@ from ringserve.protocol.node import raise_file_limit
 MAX_TURNS = 4
 MAX_RESENDS = 3
 WAVE_S = 17.0
-"""Clients' pauses swell and shrink with this period, so that faults meet bursts and lulls."""
+"""The period of a wave in the clients' pauses, so that faults meet both bursts and lulls."""
 T = TypeVar("T")
 
 
@@ -63,7 +63,7 @@ class Traffic:
         return sum(1 for call in list(self.calls) if call.chunks)
 
     def hang_up(self) -> None:
-        """Leave every request that is in flight."""
+        """Disconnect every request that is in flight."""
         for call in list(self.calls):
             self._loop.call_soon_threadsafe(call.hang_up)
 
@@ -74,7 +74,7 @@ class Traffic:
             self._clients.pop().result()
 
     def close(self) -> None:
-        """Drop whatever is under way, with no record."""
+        """Cancel the requests in flight without recording them, and stop the thread."""
 
         async def cancel_all() -> None:
             tasks = asyncio.all_tasks() - {asyncio.current_task()}

@@ -1,4 +1,4 @@
-"""A throw-away cluster under watch and under recorded traffic, from its start to its verdict."""
+"""A local cluster with recorded traffic and process lists, from its start to the verdict."""
 
 import math
 from collections.abc import Sequence

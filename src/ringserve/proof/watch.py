@@ -26,7 +26,7 @@ LOOK_S = 0.05
 
 
 class Watch:
-    """Lists the stages on a thread: at every change that it sees, and once a second."""
+    """Records the list of stage processes from a thread: at each change, and once a second."""
 
     def __init__(
         self,
@@ -86,7 +86,7 @@ def usage(cluster: LocalCluster, completion: str | None = None) -> UsageReport:
 
 
 def settle(cluster: LocalCluster, within_s: float = HANG_S) -> None:
-    """Wait until the cluster says that it is at rest, and note what the process list shows then."""
+    """Wait until `status` shows that the cluster has converged, and record the processes."""
     status: dict[str, Any] = {}
 
     def at_rest() -> bool:

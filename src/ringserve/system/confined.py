@@ -38,7 +38,7 @@ class Limits(NamedTuple):
     seconds: float
     """For each call."""
     memory_bytes: int
-    """Beyond what the process was born with."""
+    """In addition to the process's size when it was forked."""
     stack_bytes: int
 
 
@@ -72,7 +72,7 @@ class Process:
         return process
 
     def fork(self, limits: Limits, needed: object = None) -> "Process":
-        """Return a copy. What `needed` takes is imported first, and so only once."""
+        """Fork the process. The modules of `needed` are imported before that, and so only once."""
         ours, theirs = socket.socketpair()
         copy = Process(ours)
         with theirs, self._forking:
@@ -103,7 +103,7 @@ class Process:
         _send(self._link, (function, arguments))
 
     def end(self) -> None:
-        """Unlike after `close`, later calls raise `EndedError`."""
+        """Disconnect, so that later calls raise `EndedError`."""
         self._link.shutdown(socket.SHUT_RDWR)
 
     def done(self, within_s: float) -> bool:

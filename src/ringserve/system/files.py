@@ -70,7 +70,7 @@ def keep_reading(read: Callable[[], object], every_s: float = REREAD_S) -> None:
 
 
 class Watch:
-    """Takes up a changed file once it has settled, since a half-saved one may well be valid."""
+    """Debounces changes to a file, since a half-written one may parse as valid."""
 
     def __init__(self, in_use: object, what: str) -> None:
         self.problem = ""

@@ -45,14 +45,14 @@ def _syscall(*arguments: int) -> int:
 
 
 def die_with(parent: int) -> None:
-    """Be killed, even while stopped, when the thread that forked this process ends."""
+    """Get SIGKILL when the thread that forked this process ends."""
     _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent:  # It died before the call, so no signal will come.
         os._exit(1)
 
 
 def die_without(lifeline: int) -> None:
-    """Be killed, even while stopped, once no process holds the other end of this pipe."""
+    """Get SIGKILL once no process holds the other end of this pipe."""
     fcntl.fcntl(lifeline, fcntl.F_SETOWN, os.getpid())
     fcntl.fcntl(lifeline, fcntl.F_SETSIG, signal.SIGKILL)
     fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)
@@ -61,7 +61,7 @@ def die_without(lifeline: int) -> None:
 
 
 def is_readable(descriptor: int, within_s: float = 0) -> bool:
-    """It is at its end too, and a pidfd is once its process has ended."""
+    """True also at end of file, and for a pidfd once its process has ended."""
     return bool(_poll(descriptor, select.POLLIN, within_s))
 
 

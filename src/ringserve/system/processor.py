@@ -7,7 +7,7 @@ from pathlib import Path
 
 
 def ran_and_waited_s() -> tuple[float, float]:
-    """Its time on a processor, and ready to run but without one. Both are 0 if it cannot tell."""
+    """This thread's CPU time and its run-queue wait. Both are 0 if the kernel does not tell."""
     try:
         ran_ns, waited_ns, _ = Path("/proc/thread-self/schedstat").read_text().split()
     except OSError:
@@ -30,7 +30,7 @@ def is_runnable(pid: int) -> bool:
 
 
 def paging(pid: int) -> tuple[bytes, ...]:
-    """Its page faults and its sizes. They keep changing while it imports, but not if it spins."""
+    """A process's page faults and sizes. They change while it imports, but not while it spins."""
     try:
         fields = _stat(Path(f"/proc/{pid}"))
     except OSError:
@@ -39,7 +39,7 @@ def paging(pid: int) -> tuple[bytes, ...]:
 
 
 def is_stopped(pid: int) -> bool:
-    """By a signal, so that SIGCONT would continue it."""
+    """Whether a signal has stopped the process, so that SIGCONT would continue it."""
     return b"T" in _states(pid)
 
 

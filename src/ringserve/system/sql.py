@@ -35,7 +35,7 @@ CHECKPOINT_PAGES = 256
 MAX_IDLE_WAL_BYTES = 2 << 20
 """SQLite would otherwise keep a write-ahead log at the size of its largest transaction."""
 CRAMPED_BYTES = 1 << 20
-"""With less free, a file that holds room is opened without taking any."""
+"""With less free disk space, a file with reserved room is opened without allocating any."""
 NO_FSYNC = "fsync is off, so a power cut would lose or damage what was committed; set fsync = on"
 
 DEFAULTS = {
@@ -70,7 +70,7 @@ class Database:
         self.waiting_since: float | None = None
         """When the statement under way began. Any thread may read it."""
         self._alone = False
-        """It was opened on a full disk, in a way that keeps other connections out."""
+        """The file was opened on a full disk, so exclusive mode keeps other connections out."""
         self._connection: Any = None
         self._socket: socket.socket | None = None
         self._lock: int | None = None

@@ -16,7 +16,7 @@ T = TypeVar("T")
 
 
 class Worker(worker.Worker):
-    """It gives up on a whole call, which then still runs to its end."""
+    """Times out a whole call. The thread still runs that call to its end."""
 
     async def call(self, job: Callable[[], T]) -> T:
         try:

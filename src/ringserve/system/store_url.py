@@ -23,7 +23,7 @@ _MAY_HOLD_AT = ("user", *_PASSWORDS)
 
 
 def settings(url: str) -> dict[str, str]:
-    """libpq's errors quote the URL, or the host, port or database that it took from a password."""
+    """Parse the URL. libpq's own errors are hidden, since they may quote part of a password."""
     try:
         from psycopg import Error
         from psycopg.conninfo import conninfo_to_dict
@@ -69,7 +69,7 @@ def in_file(url: str, folder: Path) -> str:
 
 
 def from_command_line(given: str) -> str:
-    """The same, checked. From now on `ps` does not show a URL that may hold a password."""
+    """Read and check the `--store` option, and hide from `ps` a URL that may hold a password."""
     if may_hold_secret(given):
         setproctitle(" ".join(word.replace(given, HIDDEN) for word in sys.orig_argv))
     if not (url := read(given)).startswith("etcd://"):

@@ -26,8 +26,9 @@ from ringserve.system.errors import RingserveError
 from ringserve.system.linux import adopt_orphans, die_with
 
 STOP_ORDER = (("gateway", 1.0), ("gateway", 1.0), ("agent", 3.0), ("loader", 2.0), ("etcd", 1.0))
-"""Each role and the seconds that it gets. A gateway's second signal ends its running answers with
-an error. The loader goes after them, to take the final reports."""
+"""The order of SIGTERMs, and the seconds to wait after each. A gateway's second one ends its
+answers with an error. The loader stops after the nodes, so that it gets their last usage.
+"""
 LOG_TAIL_BYTES = 4096
 MAX_LOG_BYTES = 8 << 20
 TRIM_LOGS_S = 5.0
@@ -58,7 +59,7 @@ class Node(msgspec.Struct, omit_defaults=True):
         return Path(self.state_dir, "node.log")
 
     def trim_log(self) -> None:
-        """Keep a long log as node.log.1, and start again. The node appends, so it follows."""
+        """Rotate a long log by copy and truncate, which is safe since the node appends."""
         with suppress(OSError):
             if self.log.stat().st_size > MAX_LOG_BYTES:
                 with suppress(OSError):  # On a full disk, room matters more than the copy.
@@ -144,7 +145,7 @@ class Processes:
 
 
 def dismiss_keepers(cluster_id: str, nodes: Sequence[Node]) -> None:
-    """An agent that was restarted by hand and then killed has left one that is no descendant."""
+    """Stop keepers that are not our descendants, which an agent restarted by hand leaves behind."""
     for node in nodes:
         if node.role == "agent":
             handover.take_over(handover.address(cluster_id, node.name), "")

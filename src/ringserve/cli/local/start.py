@@ -47,7 +47,7 @@ EXPLAIN_S = 15.0
 STRAGGLER_S = 30.0
 """Once some ring serves, how long a resumed cluster's other rings are waited for."""
 HELD = "halted", "awaiting_copies", "awaiting_marks"
-"""The problems with which a loader starts nothing."""
+"""The kinds of problem that keep a loader from starting anything."""
 HELD_S = 2.0
 """Once every node has joined, such a problem lasts this long only if it needs an operator."""
 REASON = "ringserve up"
@@ -83,7 +83,7 @@ def refuse_foreign(folder: Path) -> None:
 
 
 def refuse_leftovers(folder: Path) -> None:
-    """A node that was restarted by hand outlives an `up` that is killed."""
+    """Refuse to start beside a node that was restarted by hand and has outlived the last `up`."""
     with suppress(OSError, msgspec.DecodeError):
         listing = msgspec.json.decode((folder / "nodes.json").read_bytes(), type=Listing)
         for process, node in find_running(listing.nodes).items():
@@ -108,7 +108,7 @@ def settle_folder(folder: Path, nodes: list[Node], memory: Memory) -> None:
 async def load_or_resume(
     client: Client, memory: Memory, given: tuple[Plan, Pin] | None, nodes: list[Node]
 ) -> None:
-    """The journal wins over the plan that `up` loaded last time, since later loads replaced it."""
+    """Load the plan if it has changed since `up` last loaded it. Otherwise resume the journal."""
     await client.ask(GetStatus(), Status)
     memory.write(client.cluster.folder)  # Only now, so that a mistyped --store is not remembered.
     await _wait_for_nodes(client, nodes)
@@ -147,7 +147,7 @@ async def _newest(client: Client, name: str) -> tuple[Load | None, tuple[str, ..
 
 
 async def _wait_for_nodes(client: Client, nodes: list[Node]) -> None:
-    """Any node's mark may halt the loader, and a load proves itself through every gateway."""
+    """Wait for every node, since any may halt the loader, and every gateway tries a new load."""
     told, held_s = "", 0.0
     while True:
         status = await client.ask(GetStatus(), Status)

@@ -1,4 +1,4 @@
-"""Three loaders on the replicated store, and the loss of all that leads."""
+"""Three loaders on the replicated store, for the fault `lose-control-plane`."""
 
 from contextlib import closing
 

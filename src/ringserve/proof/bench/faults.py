@@ -29,10 +29,10 @@ from ringserve.system.errors import RingserveError
 class Kind:
     standbys: int = 0
     victims: tuple[int, ...] = (0,)
-    """The usual ones, as distances from the ring's middle host."""
+    """The default victims, as offsets from the ring's middle host."""
     needs_links: bool = False
     defaults: Mapping[str, Any] = field(default_factory=dict)
-    """For the command's options."""
+    """Overrides of the workload's default options."""
 
 
 IN_A_RELOAD = ("lose-host-staging", "lose-host-placing", "lose-host-draining")
@@ -90,7 +90,7 @@ def aim(
 
 
 def strike(cluster: LocalCluster, setup: Setup, fault: Fault, lasting: ExitStack) -> dict[str, Any]:
-    """Do it, and return what the report should say of it. A sickness ends with `lasting`."""
+    """Inject the fault, and return its figures. A lasting fault ends when `lasting` closes."""
     victim = fault.victims[0]
     match fault.kind:
         case "reset":
@@ -133,7 +133,7 @@ def strike(cluster: LocalCluster, setup: Setup, fault: Fault, lasting: ExitStack
 
 
 def lose(cluster: LocalCluster, hosts: Sequence[Node | str]) -> None:
-    """Cut the hosts' power, so that nobody is told."""
+    """Simulate a power loss: unplug the hosts first, so that peers get no TCP reset."""
     for host in hosts:
         if cluster.machines:
             cluster.machines.unplug(cluster.node(host).name)

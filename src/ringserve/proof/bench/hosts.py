@@ -1,4 +1,4 @@
-"""Shaped hosts: how fast each sends, how often it is held up, and how fast its time passes."""
+"""Conditions of a benchmark's hosts: link speeds, random stalls and slowed time."""
 
 import os
 import signal
@@ -32,7 +32,7 @@ class Links:
 @dataclass(frozen=True)
 class Stalls:
     share: float
-    """Of the time, for each host that stalls."""
+    """The share of the time for which an affected host is stopped."""
     length_s: float
     hosts: str
     """`each` stalls at its own times, `all` stall together, or only the middle `one` does."""
@@ -70,7 +70,7 @@ def shape(network: Network, hosts: Sequence[str], speeds: Speeds) -> None:
 
 
 class LinkMeter:
-    """What each host sends, from now until `figures`."""
+    """Measures each host's outgoing traffic, from its creation until `figures`."""
 
     def __init__(self, network: Network, hosts: Sequence[str]) -> None:
         self._network = network
@@ -97,7 +97,7 @@ def stall(agents: Sequence[Node], stalls: Stalls, seed: int, stop: threading.Eve
 
 
 def signal_hosts(nodes: Sequence[Node], number: int) -> None:
-    """Each node leads a process group, which has all that it started. A paused node is spared."""
+    """Signal each node's whole process group. Skip the nodes that already have a fault."""
     for node in nodes:
         with suppress(ProcessLookupError):
             if not node.faults:

@@ -12,7 +12,7 @@ from ringserve.proof.local import Node, T
 
 
 class MachineMeter:
-    """How this process's cores are used by everyone, from now until `shares`."""
+    """Measures the total use of the cores that this process may run on, until `shares`."""
 
     def __init__(self) -> None:
         self._before = self._seconds()

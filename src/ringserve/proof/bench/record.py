@@ -32,7 +32,7 @@ class Traffic(Struct, frozen=True):
     seed: int
     warm_s: float
     window_s: float
-    """Infinite while it waits for the end of a reload, which sets its length."""
+    """Infinite until a reload ends, if the reload decides the window's length."""
     tail_s: float
     """How long after the window its requests may take to end."""
     rate: float = 0
@@ -64,7 +64,7 @@ class Request(Struct, array_like=True, gc=False):
     """Times are seconds from the start of the run."""
 
     due: float
-    """When it should have been sent. Latencies start here, so a late client hides nothing."""
+    """The scheduled send time. Latencies count from here, which avoids coordinated omission."""
     end: float
     pause_s: float
     tenant: int
@@ -84,7 +84,7 @@ class Request(Struct, array_like=True, gc=False):
     completion: str | None = None
     resumes: int = 0
     moved_at: float = 0
-    """When its events last began to name another ring. Only a client that resumes notes this."""
+    """When the stream last moved to another ring. Only a client that resumes records this."""
 
 
 class Load(Struct):
@@ -99,7 +99,7 @@ class Load(Struct):
     """How late the process's event loop ran a timer, in the same buckets as gaps."""
     cpu_s: float = 0
     moments: set[int] = set()
-    """The spans of `MOMENT_S` in which any token came."""
+    """The numbers of the intervals of `MOMENT_S` in which any token arrived."""
     live_tokens: int = 0
     """The sum of its agents' latest prompts, at the window's end."""
     flex_requests: list[Request] = []
@@ -118,7 +118,7 @@ class Record(Struct):
     checked: int = 0
     wrong: list[str] = []
     cluster: dict[str, Any] = {}
-    """What was measured of, or done to, the cluster itself."""
+    """Figures about the cluster itself: its CPU and memory, and any reload or fault."""
     version: int = 2
 
 

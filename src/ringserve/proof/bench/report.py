@@ -8,7 +8,7 @@ from ringserve.proof.bench.score import Figures
 
 BUSY_SHARE = 0.8
 LAG_MS = 50
-"""Past either of these, the client may have limited the run."""
+"""A client above `BUSY_SHARE` or `LAG_MS` may have been the bottleneck."""
 STEAL_SHARE = 0.05
 """Past this, a run says more about the machine than about the product."""
 

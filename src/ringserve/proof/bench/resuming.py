@@ -16,7 +16,7 @@ from ringserve.proof.history import Exchange, now
 
 class Stream(Call):
     moved_at = 0.0
-    """When the ids of its events last began to name another ring."""
+    """When the stream last moved to another ring, by the ids of its events."""
 
 
 class ResumingClient:

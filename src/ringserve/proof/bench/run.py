@@ -61,7 +61,7 @@ class Settings:
 
 
 class Run:
-    """`measure` needs the cluster. `check` comes after it has gone, since it takes every core."""
+    """Call `measure` while the cluster runs, and `check` after it stops: that uses every core."""
 
     def __init__(self, settings: Settings, target: Target, work: Path) -> None:
         self._settings = settings
@@ -314,7 +314,7 @@ class Run:
             self._abandoned.wait(min(AFTER_RELOAD_S, traffic.window_s))
 
     def _deliver(self) -> None:
-        """The window lasts while the weights arrive."""
+        """Fetch the new weights, and end the window when they have arrived."""
         assert self._target.delivery
         self._wait_for(self._settings.event_s)
         self._cluster["weights"] = self._target.delivery.measure()

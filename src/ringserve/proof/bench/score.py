@@ -183,7 +183,7 @@ def score(record: Record) -> Figures:
 
 
 def of_scene(requests: Sequence[Request], at: float, scene: Scene, rings: int) -> Figures:
-    """Rates are for each ring. A loss has met the streams that it moved, or left silent."""
+    """Score one scene. Rates are per ring. A stream "met" the fault if it moved or fell silent."""
     end, struck_at = at + scene.length_s, at + scene.cause_ends_s
     requests = [as_if_ended(request) for request in requests if request.end >= at]
     due = [request for request in requests if at <= request.due < end]
@@ -241,7 +241,7 @@ def _first_part(requests: Sequence[Request], start: float) -> Figures:
 def _trouble(
     scored: Sequence[Request], at: float, end: float, least: float = RECOVERED_SHARE
 ) -> Figures:
-    """How long after `at` new requests are good again, in every later span of the window."""
+    """The time from `at` until the share of good requests stays at `least` or above."""
     spans = defaultdict(list)
     for request in scored:
         if request.due >= at:
@@ -257,7 +257,7 @@ def _trouble(
 
 
 def _harm(requests: Sequence[Request], loads: Sequence[Load], at: float) -> Figures:
-    """What went wrong from `at` to the end of the run. Silence is when no client got a token."""
+    """Refusals and lost streams from `at` on, and the longest time with no token for anyone."""
     later = [request for request in requests if request.end >= at]
     causes = Counter(map(miss, later))
     end = max((request.end for request in requests), default=at)
@@ -306,7 +306,7 @@ def _share(part: float, whole: float) -> float | None:
 
 
 def lost_cache_share(answered: Sequence[Request]) -> float | None:
-    """Of later turns, those that had to compute some whole block of the last prompt again."""
+    """The share of later turns that recomputed a whole block of their previous prompt."""
     lost = [
         request.cached_tokens <= request.previous_tokens - BLOCK_ROWS
         for request in answered

@@ -49,7 +49,7 @@ class Shape:
         return len(self.rings[0].stages) // 2
 
     def possible_rows_per_s(self, slowdown: float) -> float:
-        """The ceiling that the dearest stage of each ring sets, with the middle one slowed."""
+        """The throughput limit that each ring's slowest stage sets, with the middle one slowed."""
         dearest: list[float] = [max(len(s.layers) for s in each.stages) for each in self.rings]
         dearest[0] = max(dearest[0], len(self.rings[0].stages[self.middle].layers) * slowdown)
         return sum(1e6 / (layers * self.delays["row_us"]) for layers in dearest)

@@ -32,16 +32,16 @@ class Setup:
     tenants: int
     encrypt_rows: bool
     spare_hosts: tuple[str, ...]
-    """They get agents, though the plan does not name them."""
+    """Hosts that get agents, though the plan does not name them."""
     shipment: Shipment | None = None
     replicated: bool = False
-    """It has three loaders, on the replicated store."""
+    """Run three loaders on the replicated store."""
 
 
 @dataclass
 class Target:
     cluster: LocalCluster
-    """It runs the commands. It has nodes only if they are on this machine."""
+    """Runs commands against the cluster. It lists nodes only if they are on this machine."""
     urls: tuple[str, ...]
     model: str
     keys: tuple[str, ...]

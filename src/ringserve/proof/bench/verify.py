@@ -97,7 +97,7 @@ def wrong_bills(lines: Iterable[Mapping[str, Any]], requests: Iterable[Request])
 
 
 def _give_way() -> None:
-    """A check on every core would otherwise spoil the runs that share the machine."""
+    """Run at idle priority, so as not to disturb other runs on the machine."""
     os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
 

@@ -9,10 +9,10 @@ from ringserve.proof.history import now
 from ringserve.proof.local import LocalCluster
 
 EAGER_S = 15
-"""For this long, `status` is asked again as soon as it has answered, unless it has named a host."""
+"""After a fault, `status` is polled without a pause for this long, or until it names the host."""
 PERIOD_S = 2
 RELOAD_PERIOD_S = 5
-"""Each look starts a process, on the cores of the ring that is being timed."""
+"""Each poll starts a process, which competes with the ring under test."""
 
 
 class Watcher:

@@ -34,7 +34,7 @@ class Shipment:
 
 
 class Delivery:
-    """Making one adds the source, an agent that has no stages, with the model in its own root."""
+    """Creating it starts the source: an agent with no stages, which has the new weights on disk."""
 
     def __init__(self, cluster: LocalCluster, shape: Shape, shipment: Shipment, seed: int) -> None:
         assert cluster.machines

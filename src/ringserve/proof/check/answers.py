@@ -40,7 +40,7 @@ def _check_answer(facts: Facts, verdict: Verdict, exchange: Exchange) -> None:
 
 
 def _find_model(facts: Facts, generation: int, exchange: Exchange) -> str | None:
-    """Settle the weights of a generation whose `load` never told its number."""
+    """Infer the weights of a generation whose number no `load` reported, from this answer."""
     for load in facts.loads:
         began = load.at <= exchange.ended_at + facts.slack.skew_s
         # A store that forgets a load makes its command save it again, under another number.

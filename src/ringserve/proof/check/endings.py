@@ -44,7 +44,7 @@ def check(facts: Facts, verdict: Verdict) -> None:
 
 
 def _key_lost(facts: Facts, first: Exchange, resend: Exchange) -> bool:
-    """The stated limit: every copy of the log lost the key, unnoticed or with that waived."""
+    """A documented limit: the key was lost with the log, and that was unnoticed or waived."""
     return any(
         loss.copied_at <= first.chunks[0].at and first.at <= loss.at <= resend.ended_at
         for loss in facts.faults

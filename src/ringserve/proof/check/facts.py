@@ -1,4 +1,4 @@
-"""What follows from a history, worked out once for all the promises."""
+"""Indexes and facts derived from a history, shared by the checks of all the promises."""
 
 import math
 from collections import defaultdict
@@ -26,7 +26,7 @@ E = TypeVar("E", bound=Event)
 
 @dataclass(frozen=True)
 class Slack:
-    """Times that only a hang should exceed. They are no aims for speed."""
+    """Tolerances that only a hang should exceed. They are not performance targets."""
 
     stop_s: float = 15
     """For a host that is in touch with a loader to stop a retired stage."""
@@ -55,7 +55,7 @@ class Facts:
             if load.generation is not None:
                 self.first_load.setdefault(load.generation, load)
         self.models = {generation: load.model for generation, load in self.first_load.items()}
-        """The weights of each generation. Promise 1 adds those whose `load` never told."""
+        """Each generation's weights. `answers` adds the generations that no `load` reported."""
         self.names = {load.name for load in self.loads} - {""}
         self._name_of = {e.generation: e.body.get("model") for e in self.exchanges if e.generation}
         self._name_of |= {generation: load.name for generation, load in self.first_load.items()}
@@ -175,7 +175,7 @@ class Facts:
         return min(newer, key=lambda load: load.ended_at, default=None)
 
     def stopped_at(self, generation: int) -> float:
-        """When it could run no more. An unload's unconfirmed hosts may serve a cut-off gateway."""
+        """When the generation was surely fenced. Unconfirmed hosts may serve a cut-off gateway."""
         retired_at = self.retired_at(generation)
         proofs = [load.ended_at] if (load := self.replacement(generation)) else []
         proofs += [

@@ -7,7 +7,7 @@ from ringserve.proof.check.verdict import Verdict
 from ringserve.proof.history import Processes, StageProcess
 
 STILL_HEARS = ("slow", "slow link", "cut from the other hosts", "bursts of loss")
-"""Faults of a host under which it still hears the loader."""
+"""The kinds of host fault that leave the link to the loader working."""
 
 
 def check(facts: Facts, verdict: Verdict) -> None:

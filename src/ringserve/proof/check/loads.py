@@ -104,7 +104,7 @@ def _slice(stage: StageProcess) -> tuple[int, str, int]:
 
 
 def _as_planned(facts: Facts, load: LoadCommand, stage: StageProcess, at: float) -> Place:
-    """A stage that has rightly moved counts as being where its plan put it."""
+    """The stage's planned place. A stage that moved to an allowed spare counts as unmoved."""
     if stage.host in facts.spare_hosts(stage.generation, stage.ring, at):
         for place in _places(load):
             if place[:2] == (stage.ring, stage.index):
@@ -171,8 +171,7 @@ def _converged(facts: Facts, verdict: Verdict, settled: Settled) -> None:
 
 
 def _was_given_up(facts: Facts, load: LoadCommand) -> bool:
-    """It has failed, or its successor was unloaded. If no good load is left to go back to, such a
-    one keeps the rings that answer, and no more."""
+    """True if the load failed or its successor was unloaded. It may then lack whole rings."""
     own = [each for each in facts.loads if each.generation == load.generation]
     later = (each.generation for each in facts.unloads if each.generation > (load.generation or 0))
     has_failed = any(each.error for each in own) and not any(each.complete for each in own)

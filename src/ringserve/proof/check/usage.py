@@ -20,7 +20,7 @@ REPORTED_S = 60
 
 @dataclass(frozen=True)
 class _Share:
-    """What one request may have added to one generation."""
+    """Bounds on the rows that one request added to one generation."""
 
     request: list[Exchange]
     least: int
@@ -90,7 +90,7 @@ def _check_report(
 
 
 def _at_rest(facts: Facts, report: UsageReport) -> bool:
-    """Whether every host could be asked."""
+    """True if the cluster had settled, and had no fault from then until the report ended."""
     settled = [each.at for each in facts.settlements if each.at <= report.at]
     return bool(settled) and not any(
         fault.at < report.ended_at and fault.ended_at > settled[-1] for fault in facts.faults
@@ -149,7 +149,7 @@ def _shares(facts: Facts, generation: int) -> list[_Share]:
 
 
 def _by_body(requests: list[list[Exchange]]) -> Iterator[list[Exchange]]:
-    """Another body under a used key is refused, but may have run first, as a request of its own."""
+    """Split requests by body. A reused key with another body is refused, but may have run first."""
     for request in requests:
         yield [each for each in request if each.body == request[0].body]
         yield from ([each] for each in request if each.body != request[0].body)

@@ -31,7 +31,7 @@ class Verdict:
     evidence: dict[int, Counter[str]] = field(
         default_factory=lambda: {promise: Counter() for promise in PROMISES}
     )
-    """What was examined. A promise with none was not put to the test."""
+    """Counts of what was checked for each promise. A promise with none is `untested`."""
 
     def convict(self, promise: int, rule: str, explanation: str, *events: Event) -> None:
         self.violations.append(Violation(promise, rule, explanation, events))

@@ -11,7 +11,7 @@ from ringserve.proof.simulator.faults import LOST_LOG
 
 MIX = Mix(prompt=14, answer=8, keyed=0.25, resent=0.2, next_turn=0.4, hung_up=0.1, several=0.1)
 DAY_S = 60
-"""What a gateway's lease of a day is cut to, so that a run can wait for its end."""
+"""The length of a gateway's lease here. The real one is a day, which no run could wait for."""
 ONCE = 1e9
 
 

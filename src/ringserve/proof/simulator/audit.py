@@ -32,7 +32,7 @@ class AuditedLoader(Loader):
         self.audits += 1
 
     def _judge_hosts(self) -> None:
-        """Judges keep samples, so an audit must not ask them."""
+        """The health judges keep state, so an audit must not run them."""
         if not self._is_auditing:
             super()._judge_hosts()
 

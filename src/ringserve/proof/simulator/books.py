@@ -68,7 +68,7 @@ class _Run:
     records: dict[Label, tuple[Path, Record]] = field(default_factory=dict)
     assignment: Assignment | None = None
     is_stale: bool = False
-    """It has yet to ask this ledger where it stands."""
+    """The node has not yet read its booked positions from the current ledger."""
     ahead_s: float | None = None
     """The loader's clock less the node's, when they last had a link."""
 
@@ -86,25 +86,25 @@ class Books:
     _agents: dict[str, Agent] = field(default_factory=dict)
     _boots: dict[str, int] = field(default_factory=dict)
     _final: dict[Query, tuple[int, Report]] = field(default_factory=dict)
-    """Each export, and the log's length once that was confirmed."""
+    """Each final report, with the log's length when the report was confirmed."""
     _exports: dict[Query, Report] = field(default_factory=dict)
-    """Those that wait for the log."""
+    """Final reports that the log has not yet confirmed."""
     _workers: set[int] = field(default_factory=set)
-    """The runs that have had a client's work."""
+    """The incarnations of nodes that have served a client."""
     _now: float = EPOCH_S
-    """On the leading loader's clock."""
+    """Unix time on the leading loader's clock."""
     _copy: bytes = b""
     _core: Core | None = None
     """The leader whose ledger is open."""
     _saving_for: Core | None = None
     _reopened: dict[Query, list[Line]] = field(default_factory=dict)
-    """Exports that a lost ledger made."""
+    """Final reports whose confirmation was lost with the log."""
     _machines: set[str] = field(default_factory=set)
-    """Those that have a usage log."""
+    """The machines that have a usage log."""
     _may_lack: bool = False
-    """A log is gone that no run is left to speak for."""
+    """Some machine has lost its usage log, so reports may lack rows for good."""
     _sent: dict[tuple[int, int], Delivery] = field(default_factory=dict)
-    """By gateway's run and client."""
+    """What each client was really sent, by the gateway's incarnation and the client's number."""
 
     def __post_init__(self) -> None:
         self._world = self.site.world
@@ -150,7 +150,7 @@ class Books:
                 self.lose_records(node.machine)
 
     def lose_records(self, machine: str) -> None:
-        """By a loss of power, or of the whole disk."""
+        """Lose a machine's unsynced usage records, and half of the time its whole usage log."""
         self._boots[machine] = self._boots.get(machine, 0) + 1
         folder = Path(self._scratch.name, machine)
         for path in list(folder.glob("ringserve-*")):
@@ -232,7 +232,7 @@ class Books:
         self.tick(ask=self._random.random() < 0.2)
 
     def _open(self, loader: Loader) -> None:
-        """The cache may be ahead of the log, behind it, or of a log that was lost."""
+        """Open a new leader's ledger. Its cache may be ahead of the log, behind it or foreign."""
         self._core, self._exports = loader.core, {}
         self._history = History(self._db, partial(loader.read, "usage"))
         while self._history.follow():
@@ -278,7 +278,7 @@ class Books:
         return is_sound and core.sure and core.term == store.state.term
 
     def _save(self, loader: Loader, core: Core) -> Task:
-        """Nobody hears of an export, and the journal drops no run, until the log has that."""
+        """Commit the ledger's changes. Only then are reports final, and finished runs dropped."""
         history, finished = self._history, self._share(core)
         exports, self._exports = self._exports, {}
         if draft := history.draft():
@@ -302,7 +302,7 @@ class Books:
         return run.number in core.state.runs and not (cuts.get(ends) or cuts.get(ends[::-1]))
 
     def _share(self, core: Core) -> list[int]:
-        """Return the runs that the ledger awaits no more."""
+        """Give the ledger the journal's state, and return the runs that it has finished with."""
         return Ledger(self._db).follow_journal(ledger_view.journaled(core.state), self._now)
 
     def _report(self, run: _Run) -> None:

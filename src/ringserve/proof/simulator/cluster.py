@@ -81,7 +81,7 @@ class Cluster:
         gateway.go_on(self.books.started(gateway).scribe.begin_unjournaled)
 
     def forget(self, holder: str) -> None:
-        """That declares the node's copy lost, so it must not come beside a loss of the loader's."""
+        """Run `forget`, unless the loader's disk is unsound: it declares the node's copy lost."""
         store, (role, name) = self.store, holder.split()
 
         def ended(_: Answer) -> None:
@@ -102,7 +102,7 @@ class Cluster:
         return [member.head.work for member in members if member.head]
 
     def note_lost_retirements(self) -> None:
-        """After a node or a journal forgets: a command is lost only with its last copy."""
+        """After a disk is lost, record the unloads that no surviving copy remembers."""
         memories = [agent.disk.known for agent in self.agents.values()]
         memories += [gateway.core.rings.known for gateway in self.gateways.values()]
         memories += [agent.core.known for agent in self.agents.values() if agent.alive]
@@ -120,7 +120,7 @@ class Cluster:
         )
 
     def _copies_in_reach(self) -> list[Tombstones]:
-        """Those of the journal, and of the nodes that could give theirs back to a loader now."""
+        """The tombstones of the journal, and of every node that can reach a loader now."""
         pairs = (pair for pair in +self.site.network.cuts if set(pair) & self.loaders.keys())
         cut = {machine for pair in pairs for machine in pair}
         nodes: list[tuple[Process, Assignment | None]] = [
@@ -145,7 +145,7 @@ class Cluster:
         ]
 
     def unsettled(self) -> str:
-        """Say what has yet to come to rest, if anything."""
+        """Describe one way in which the cluster has not converged, or return an empty string."""
         status = self.status()
         if status is None:
             return "no one loader leads"

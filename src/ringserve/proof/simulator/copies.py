@@ -12,7 +12,7 @@ from ringserve.protocol.control import SILENT_S
 from ringserve.protocol.handshake import Hello
 
 PAGE_ROWS = 16
-"""Few, so that faults come between the pages of a log."""
+"""A small page size, so that faults strike between the pages of a log."""
 Image = tuple[Extent, tuple[Row, ...]]
 EMPTY: Image = Extent(), ()
 
@@ -27,7 +27,7 @@ class Copy(Process):
         self.on_row: Callable[[Row], None] = lambda row: None
 
     def ask(self, caller: Process, request: Request, then: Callable[[Answer], object]) -> None:
-        """The write of a process that has died may still reach the disk."""
+        """Serve a request after a delay. A write may reach the disk after its caller has died."""
 
         def work() -> None:
             if caller.alive or self.world.chance(0.5):

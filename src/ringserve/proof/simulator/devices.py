@@ -31,12 +31,12 @@ def sizes(layers: int, weights: int) -> Sizes:
 
 @dataclass(eq=False)
 class Taken:
-    """What one stage's memory has of its device."""
+    """The device memory that one stage has allocated."""
 
     weights: bytearray
     layers: range
     blocks: int = 0
-    """It is 0 until a process has begun to load."""
+    """Cache blocks. It is 0 until the stage process has begun to load."""
 
 
 def held_bytes(device: Iterable[Taken], each: Sizes) -> int:
@@ -50,7 +50,7 @@ def scribble(pages: memoryview) -> None:
 
 
 class ScribbledCache(HostCache):
-    """Released memory is another generation's at once, which writes all over it."""
+    """Overwrites released blocks, as another generation that took the memory would."""
 
     def resize(self, released: npt.NDArray[np.bool_]) -> None:
         for plane in self.planes:

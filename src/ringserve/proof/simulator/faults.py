@@ -1,4 +1,4 @@
-"""Faults and operators' commands, at random. Each fault returns what heals it."""
+"""Random faults and operator commands. Each fault's method returns how to heal it."""
 
 import itertools
 from collections.abc import Callable, Mapping, Sequence
@@ -119,7 +119,7 @@ class Faults:
         self._kinds = list(kinds)
 
     def narrow_to_rollouts(self) -> None:
-        """Commands, and the faults that make them fail."""
+        """Keep only rollout commands, and the faults that make rollouts fail."""
         amends = ["amend"] * self._random.choice([0, 6])
         self.narrow_to(*IN_ROLLOUTS, "ambush of a load", *["load", "rollback"] * 3, *amends)
         self._kinds += [LOST_LOG] * self._may_lose_log
@@ -267,7 +267,7 @@ class Faults:
         return "stage", agent.name, undo
 
     def _ambush_stage(self) -> None:
-        """Strike between a turn's notice and its release, which chance alone rarely does."""
+        """Strike after a stage announces a step and before it releases it. Chance rarely does."""
 
         def strike(victim: Victim) -> None:
             if not self.stopped:
@@ -336,7 +336,7 @@ class Faults:
         return self._replace(old, self._freeze([old, *old.stages.values()]))
 
     def _replace_cut_off(self) -> Injected:
-        """A gateway and the rest of a ring lose the loader too, and so go on using the old."""
+        """Replace a host that its ring and a gateway, cut off from the loader, still use."""
         cluster = self._cluster
         plan = cluster.operator.generations[max(cluster.operator.generations)]
         old, *others = (
@@ -357,7 +357,7 @@ class Faults:
         return self._replace(old, heal)
 
     def _replace(self, old: Agent, wake: Action) -> Injected:
-        """Another machine takes the name of one that later comes back, and is then switched off."""
+        """Start a new machine under the host's name. The old one returns later, and then dies."""
         old.listed = False
         for stage in old.stages.values():
             del self._site.stages[stage.listed]
@@ -412,7 +412,7 @@ class Faults:
         return "loader", name, partial(self._start_loaders, name)
 
     def _restart_with_no_loader(self) -> Injected:
-        """Some nodes are cut off from the loaders, which go on commanding and billing the rest."""
+        """Restart some nodes while they are cut off from the loaders, which run the others."""
         cluster = self._cluster
         machines = {name: agent.machine for name, agent in cluster.agents.items()}
         machines |= {name: name for name in cluster.gateways}
@@ -534,13 +534,13 @@ class Faults:
         return None
 
     def _load_onto_other_weights(self) -> Injected:
-        """They change after the hosts have checked them, so that only a stage can notice."""
+        """Swap the files after the hosts have verified them, so that only a stage can notice."""
         for _ in self._cluster.agents:
             self._strike_at_placing("other weights")
         return self._load()
 
     def _load_and_lose_loaders(self) -> Injected:
-        """They die about when the hosts begin to fetch."""
+        """Start a load, and kill every loader about when the hosts begin to fetch weights."""
 
         def kill() -> None:
             for name in self._site.loaders:

@@ -1,4 +1,4 @@
-"""One host's ready flags."""
+"""One host's flags, by which a stage signals that a step's output is ready."""
 
 import itertools
 from collections.abc import Callable

@@ -53,7 +53,7 @@ class Call:
     """The broken stream that this call resumes."""
     ring: int = 0
     position: Position | None = None
-    """What the id of its last event would say."""
+    """The position that the id of the stream's last event would encode."""
     copy: str = ""
     heading: Heading | None = None
     chunks: list[Chunk] = field(default_factory=list)

@@ -40,7 +40,7 @@ class Memory:
 
 
 class Keeper:
-    """What one agent keeps. It is the next agent's to take over once that one has died."""
+    """The memory that outlives an agent. The next agent on the host inherits it."""
 
     def __init__(self, world: World, earlier: "Keeper | None") -> None:
         self.holdings: Holdings[Memory] = Holdings(Memory.abandon)
@@ -122,7 +122,7 @@ class Keeper:
             self.flip(victim, self._world.random.choice([1, 30, 300]))
 
     def flip(self, memory: bytearray | memoryview, bits: int = 1) -> None:
-        """Aim at bytes that are in use, since most of a cache is empty."""
+        """Flip random bits of non-zero bytes, since most of a cache is empty."""
         random = self._world.random
         if len(in_use := np.flatnonzero(np.frombuffer(memory, np.uint8))):
             for _ in range(bits):

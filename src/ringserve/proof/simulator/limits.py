@@ -34,7 +34,7 @@ class Limits:
         self.uncopied: set[int] = set()
         """The generations whose unloads have said that they had no copy yet."""
         self._at_risk: dict[int, float] = {}
-        """For each of those, when the loader's disk was last lost."""
+        """For each generation in `uncopied`, when the loader's disk was last lost."""
         self._blank_until = -math.inf
         """Until then, the loader's disk had no journal."""
         self._joined: dict[str, tuple[str, float]] = {}
@@ -87,7 +87,7 @@ class Limits:
         return hosts
 
     def doubled_hosts(self, generation: int, began_at: float) -> tuple[str, ...]:
-        """Names with a machine that missed an unload while the loader was hearing another."""
+        """The host names with a second machine, which the loader ignored and the unload missed."""
         doubled = []
         for machine in [each for each in self.machines if each.gone_at >= began_at]:
             address, since = self._joined.get(machine.host, ("", math.inf))
@@ -124,7 +124,7 @@ class Limits:
                 del self._closed_by[ring]
 
     def keep_fences(self, copies: list[Tombstones]) -> None:
-        """An agent that dies before it has stored a fence may have been the last one in reach."""
+        """Drop the fences that no reachable copy has. An agent may die before it has stored one."""
         for ring in list(self._fenced_at) if self.journal_forgot else ():
             if not any(copy.covers(ring) for copy in copies):
                 del self._fenced_at[ring]

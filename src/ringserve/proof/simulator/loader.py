@@ -80,7 +80,7 @@ class Loader(Process):
         self._handing = None
 
     def _poll(self) -> None:
-        """Beat, or claim the turn. A lone loader's file lock shows that the last one is gone."""
+        """Send a heartbeat, or claim the lead. A lone loader has a file lock, and need not wait."""
         store, lead = self._store, self._store.turn
         if not self.alive or self.pauses:
             return

@@ -1,4 +1,4 @@
-"""Faults of the log's disks and holders. `store` has the rule that they keep to."""
+"""Faults of the log's disks and copy holders. `store` states which may happen together."""
 
 import math
 from collections.abc import Callable
@@ -83,7 +83,7 @@ class LogFaults(Faults):
         return "stage", "", partial(setattr, copy, "is_full", False)
 
     def _lose_holders(self, lose: Callable[[str], Injected]) -> None:
-        """Often the loader then restarts, and an operator unloads."""
+        """Lose two of the three holders. Often also restart the loader, or unload a generation."""
         for holder in self._holders(2):
             self._strike(LOST_HOST, partial(lose, holder))
         if self._world.chance(0.5):
@@ -92,7 +92,7 @@ class LogFaults(Faults):
             self._cluster.operator.later(self._random.uniform(0, 5), self._cluster.operator.unload)
 
     def _take_over_alone(self) -> Injected:
-        """It must be the only fault, like the next."""
+        """Require a takeover while every holder stalls. The run must have no other fault."""
         cluster = self._cluster
         host = self._random.choice(list(self._site.stages)).host
         self._strike(LOST_HOST, partial(self._switch_off, host))
@@ -120,14 +120,14 @@ class LogFaults(Faults):
         return None
 
     def _commit_alone(self) -> None:
-        """The loader's disk goes back soon after it alone has got a load."""
+        """Save a load on the loader's disk alone, and then put back an old copy of that disk."""
         for holder in self._holders(3):
             self._strike(LOST_HOST, partial(self._kill_node, holder))
         self._load()
         self._world.after(0.5, partial(self._strike, "old disk of the loader"))
 
     def _forget_gateway(self, hosts: tuple[str, ...] = ()) -> Injected:
-        """It is cut off with these hosts, and may answer on. So a later load must fence it."""
+        """Forget a gateway that is cut off with `hosts`, and so may still be serving."""
         cluster = self._cluster
         name = self._random.choice(list(cluster.gateways))
         island = [name, *(cluster.agents[host].machine for host in hosts)]
@@ -162,7 +162,7 @@ class LogFaults(Faults):
         self._store.memos.clear()
 
     def _lose_loaders_disk(self, *, is_old: bool) -> Injected:
-        """A database may go back under running loaders."""
+        """Empty the loader's disk, or put back an old copy. Loaders that share it keep running."""
         cluster, store = self._cluster, self._store
         old = self._old_log[1][LOADER] if self._world.chance(0.8) else store.first_image
         machines = (each for each in self._site.limits.machines if each.gone_at == math.inf)
@@ -181,7 +181,7 @@ class LogFaults(Faults):
         return killed or ("store", "store", lambda: None)
 
     def _lose_log(self) -> Injected:
-        """Nothing is left, or a backup, or a snapshot of every copy, which only marks can show."""
+        """Lose every copy of the log. Leave nothing, a backup, or an old snapshot of every disk."""
         cluster, store = self._cluster, self._store
         if not all(loader.alive for loader in cluster.loaders.values()):
             return None

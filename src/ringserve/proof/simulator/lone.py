@@ -24,7 +24,7 @@ from ringserve.protocol.handshake import Hello
 TICK_S = 0.1
 Condition = Callable[[], object]
 Task = Generator[Condition, None, None]
-"""It yields what it waits for, and ends with the term."""
+"""A coroutine that yields each condition it waits for. It is dropped when the term ends."""
 
 
 @dataclass

@@ -39,7 +39,7 @@ class End:
             self.other._expect(message, self._network.delay_s(self.process))
 
     def close(self, *, notice_s: float = 0) -> None:
-        """Close this end, and tell only the other."""
+        """Close this end without calling `on_close`. The other end finds out after `notice_s`."""
         if self.open:
             self.open = False
             del self.process.on_death[self._died]
@@ -92,7 +92,7 @@ class Network:
         self.world = world
         self.listeners: dict[str, tuple[Process, Acceptor]] = {}
         self.cuts: Counter[tuple[str, str]] = Counter()
-        """From one machine to another."""
+        """How many faults cut each directed path between two machines."""
         self.small_only: Counter[str] = Counter()
         """Machines whose switch port drops large packets."""
         self.slowness: dict[str, float] = {}

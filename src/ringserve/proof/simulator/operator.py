@@ -1,4 +1,4 @@
-"""Operators who load, amend, hold, roll back, drain and unload, over one another."""
+"""Simulated operators, whose loads, amendments, rollbacks, drains and unloads overlap."""
 
 from collections.abc import Callable
 from functools import cache, partial
@@ -44,7 +44,7 @@ class Operator(Process):
         self.amended: dict[int, list[Ring]] = {}
         """For each generation that an operator has tried to amend, the rings to be added."""
         self.spares: tuple[str, ...] = ()
-        """If there are any, they get no stages, and are every ring's standbys."""
+        """Hosts that get no stages, and are the standbys of every ring."""
         self._site = site
         self._hosts = hosts
         self._usual_hosts: dict[tuple[str, int], str] = {}
@@ -143,7 +143,7 @@ class Operator(Process):
         self._save(replace(save, replaces=self._site.renames, next=save.load_id % 4 == 0), plan)
 
     def roll_back(self) -> None:
-        """Mostly with no number, and so to whatever the loader chooses."""
+        """Roll back, usually with no generation, so that the loader chooses it."""
         random = self.world.random
         request = say.Rollback(self._load_id(), at_least=self._at_least())
         if self._site.renames:  # A number or a name could bring an ended model back beside it.
@@ -158,7 +158,7 @@ class Operator(Process):
         return self.world.random.randrange(1, 2**63)
 
     def _at_least(self) -> int:
-        """As the cluster's folder remembers it. Half the operators work from another machine."""
+        """The lowest generation to accept. Half of the operators use a folder that knows none."""
         return max(self.generations, default=0) + 1 if self.world.chance(0.5) else 0
 
     def _save(self, request: say.Save | say.Rollback, written: Plan | None) -> None:

@@ -46,7 +46,7 @@ class Recoveries:
                 self._answer_alert()
 
     def _runs_nothing_unseen(self, leader: Loader | None, holder: str) -> bool:
-        """`forget` declares that of a host which is not in contact."""
+        """Whether `forget` is safe, which declares that an unreachable host runs no stage."""
         agent = self._cluster.agents.get(holder.removeprefix("agent "))
         is_heard = bool(agent and leader and agent.name in leader.fleet.agents)
         return not agent or (is_heard if agent.alive else not agent.disk.keeper)
@@ -115,7 +115,7 @@ class Recoveries:
     def _recovered(
         self, offer: say.Offer, began_at: float, earlier: set[int], answer: say.Answer
     ) -> None:
-        """The operator has seen what would be kept, and so has ended every other generation."""
+        """Record a recovery. It counts as an unload of every generation that its offer left out."""
         cluster, world = self._cluster, self._world
         operator = cluster.operator
         self._look_later()

@@ -30,7 +30,7 @@ class Rollbacks:
         cluster.store.on_loss.append(self._forget)
 
     def _forget(self) -> None:
-        """What came before a loss of the store binds nothing: the operator says what to keep."""
+        """Start afresh after a loss of the store, since the operator then chooses what to keep."""
         self._loads: dict[int, Load] = {}
         self._weights: dict[int, int] = {}
         """For each generation, the one as which an operator first loaded its weights."""
@@ -105,7 +105,7 @@ class Rollbacks:
                     self._unload(generation)
 
     def _require_whole_canary(self, moved: records.RingsMoved) -> None:
-        """One that began with only some of its rings could fail with its share taken already."""
+        """A canary must start with enough rings, or it could fail after it has taken traffic."""
         number = moved.generation
         if self._loads[number].share is None or number in self._has_served:
             return
@@ -120,7 +120,7 @@ class Rollbacks:
             self._world.require(len(moved.rings) >= due, f"a canary begins with only {moved}")
 
     def _require_ring_or_way_back(self, failure: records.LoadStopped) -> None:
-        """A later load would hide the gap by the time that the cluster has settled."""
+        """Check now that a failed load leaves a ring or a restore, before a later load hides it."""
         load = self._loads.get(failure.generation)
         if load and self._model(load.generation) in self._owed and not failure.restores:
             state = self._cluster.store.state
@@ -151,7 +151,7 @@ class Rollbacks:
         return rejected
 
     def _unload(self, generation: int) -> None:
-        """A load that never served was only a try, so its unload leaves what came before."""
+        """Note an unload. That of a load which never served leaves the earlier load owed."""
         self._unloaded.add(generation)
         load = self._loads.get(generation)
         was_relied_on = load and (generation in self._has_served or load.rolls_back)

@@ -195,7 +195,7 @@ def _settle(cluster: Cluster, rules: Rollbacks) -> None:
 
 
 def _repeat_lost_undrains(cluster: Cluster) -> str:
-    """A store that has lost an undrain shows the host as drained, and the operator sees that."""
+    """Repeat each `undrain` that was lost with the log, as an operator would."""
     operator = cluster.operator
     is_busy = any(isinstance(request, Drain | Undrain) for request in operator.open.values())
     if operator.put_off or is_busy or not (status := cluster.status()):

@@ -34,13 +34,13 @@ class Site:
     """There is only one model, and loads give it one name or the other with `--replace`."""
     loaders: list[str]
     layer_s: float
-    """What a turn costs for each layer. A row adds a hundredth of that."""
+    """The time of one step for each layer. Each row adds a hundredth of that."""
     on_fetch: Callable[[str, tuple[RingId, int]], None] = lambda host, stage: None
     """Called just before or just after a stage brings blocks back from its host's memory."""
     computed: set[tuple[RingId, int, bytes]] = field(default_factory=set)
     """The bytes of every whole block that each stage has made."""
     sizes: Sizes | None = None
-    """If the devices have a limit."""
+    """The sizes of devices and layers, or None if device memory is unlimited."""
     stages: dict[StageProcess, None] = field(default_factory=dict)
     images: dict[str, Images] = field(default_factory=dict)
     """What the newest agent on each machine holds as a standby."""
@@ -56,12 +56,12 @@ class Site:
     numbers: "itertools.count[int]" = field(default_factory=lambda: itertools.count(1))
 
     def model(self, name: str) -> str:
-        """What tells a model from the others. A history with only one leaves its name out."""
+        """The model's name in the history. It is empty if loads rename the only model."""
         return "" if self.renames else name
 
     @property
     def first_names(self) -> list[str]:
-        """One for each model."""
+        """One name for each model."""
         return self.names[:1] if self.renames else self.names
 
     def require_news(self, machine: str, known: Assignment | None) -> None:

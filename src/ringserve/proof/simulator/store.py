@@ -1,8 +1,8 @@
-"""The log's disks, the loaders' turn, and the one true log, which every leader must continue.
+"""The log's disks, the leader's lease, and the confirmed log that every leader must continue.
 
-A run keeps to the store's rule: the loader's disk goes back or is emptied only while every node's
-copy is sound, and the other way round. An old disk of the loader may also meet one empty copy.
-So no confirmed record may ever be lost. Only `lose` goes beyond that rule.
+The loader's disk is put back or emptied only while every node's copy is sound, and the other way
+round. An old disk of the loader may also coincide with one empty copy. Within that rule, no
+confirmed record may ever be lost. Only `lose` breaks the rule.
 """
 
 from collections import defaultdict
@@ -49,7 +49,7 @@ class Store:
         self.is_lost = False
         """Confirmed records are gone with every copy, and no `recover` has come since."""
         self.key_losses: list[Fault] = []
-        """They excuse a second answer only once they are waived, or have gone unnoticed."""
+        """Losses of idempotency keys. They excuse a second answer once waived, or if unnoticed."""
         self.names: dict[int, str] = {}
         """The model's name for each generation that was ever confirmed."""
         self._went_to_first = False
@@ -93,7 +93,7 @@ class Store:
             self.synced = stored.decode(record.payload)[-1].sequence
 
     def confirm(self, digest: bytes) -> None:
-        """A leader takes this record for confirmed, and so all before it."""
+        """Check and record a leader's claim that this record, and all before it, are confirmed."""
         chain = [self._written[digest]]
         while chain[-1].index > max(1, len(self.log)):
             chain.append(self._written[chain[-1].previous])
@@ -140,11 +140,11 @@ class Store:
 
     @property
     def looks_new(self) -> bool:
-        """The loader is on its first image. With a blank node, that would be a new cluster."""
+        """Whether the loader's disk is as `init` left it. With blank nodes, that looks new."""
         return LOADER in self.unsound() and self._went_to_first
 
     def hurt(self, holder: str, image: Image | None = None) -> None:
-        """With no image, the copy is only declared lost."""
+        """Replace a holder's disk with `image`. With no image, only declare its copy lost."""
         self._hurt[holder] = len(self.log)
         if holder == LOADER:
             self._went_to_first = image is self.first_image

@@ -1,4 +1,4 @@
-"""Every row as it really ran, and every token as it was really sent."""
+"""The ground truth for usage: every row that ran, by request, position and layer."""
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
@@ -72,7 +72,7 @@ class Usage:
             self._reports.append((generation, *attempt, stage.last_layer, end, 0))
 
     def returned(self, ring_id: RingId, host: str, tables: Sequence[bytes]) -> None:
-        """The head records these just before their tokens leave. By then two hosts must have."""
+        """Check that two hosts have recorded these results, before the head sends their tokens."""
         for table in tables:
             if hosts := self._recorders.get(_without_sums(table)):
                 hosts.add(host)
@@ -89,7 +89,7 @@ class Usage:
         return {key: len(rows) for key, rows in ran.items()}
 
     def runs(self, generation: int, layer: int) -> int:
-        """With every repeat."""
+        """How many rows the layer has run, counting repeats."""
         return sum(
             len(rows)
             for (of, layers), rows in self._runs.items()

@@ -26,7 +26,7 @@ class World:
         self.random = Random(seed)
         self.history: list[Event] = []
         self.reached: Counter[str] = Counter()
-        """How often each fault happened, and each fence did its work."""
+        """Coverage counters: how often each fault and each rare state was reached."""
         self.trace = trace
         self._events: list[tuple[float, int, Action]] = []
         self._order = itertools.count()
@@ -71,7 +71,7 @@ class Process:
         self._booted_s = world.random.uniform(10, 1000)
         self._waiting: list[Action] = []
         self.on_death: dict[Callable[[bool], object], None] = {}
-        """Each is told whether the death was silent, as in a power loss."""
+        """Callbacks for its death. Each is told whether that was silent, as in a power loss."""
 
     @property
     def clock(self) -> float:

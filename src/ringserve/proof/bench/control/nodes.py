@@ -59,18 +59,18 @@ class Tally:
 
     since: float
     back_s: dict[str, float]
-    """How soon each node had a leading loader's answer to a later status."""
+    """For each node, the time until a leading loader answered a status sent after `since`."""
     joined_s: list[float] = field(default_factory=list)
     """When each new link to a leading loader was made."""
     booking_s: float = 0
     """The longest that any usage waited to be booked."""
     assignments: int = 0
     gateway_bytes: int = 0
-    """Of those assignments, which are the gateways'."""
+    """The total size of the gateways' assignments."""
 
 
 class Crowd:
-    """What the nodes of one process share. It has all hosts of its rings."""
+    """State shared by the nodes of one process, which runs all the hosts of its rings."""
 
     def __init__(self, load_s: float) -> None:
         self.load_s = load_s
