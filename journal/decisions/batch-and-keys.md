@@ -34,3 +34,12 @@ debt in the status that they send anyway, and get the sum back. A burst can over
 they end. Both are paid back before the next request. Charging `max_tokens` in advance, as OpenAI does, would refuse requests that set none.
 
 The first version knew a new request by a time of 0, and so cut a replayed stream of a tenant that was over its rate. A test caught that.
+
+## 10,000 prompts through faults
+
+[One run](../experiments/batch_10000.py) on the Tessaly ring, on a busy machine, took 213 s. The command was killed at 1,500 lines, a reload began at 3,000, and one of two
+gateways was killed at 4,500. No line had an error, and every answer equalled the reference: 5,153 of the old weights and 4,847 of the new. The bill had
+10,000 requests and exactly the output's tokens. The command held 92 to 117 MiB.
+
+The window reached 1,024 in 25 s and settled near 1,600. The reload's waits shrank it to 128, and it needed 35 s to grow again. The command takes about 6 ms of CPU a line, probably
+in the HTTP library's pool, which looks at every connection for each request. So one command can feed only two or three such rings.
