@@ -77,7 +77,7 @@ def patch(folder):
     def _(_, self, session, index, now):
         first_tokens.setdefault(session.id, now)
         times_s = self.served_s - session.opened_at, now - session.first_sent_at
-        rows = len(session.tokens), session.cached
+        rows = len(session.tokens), session.saved
         is_late = times_s[0] > 2 + rows[0] / 4000 and session.request.purpose == "client"
         note("first", now, self._ring.generation, is_late, *times_s, *rows)
 

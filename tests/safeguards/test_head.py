@@ -397,12 +397,14 @@ def test_a_preempted_prompt_counts_as_cached_what_another_ran_meanwhile(agent, m
     prompt = [*A, *B, *C, 0]
     work = agent.head.work
     agent.open(1, prompt)
-    request = Open(RING, 2, bytes(16), "t", np.array(prompt, "<u4").tobytes(), Options(1))
+    request = Open(RING, 2, b"2" * 16, "t", np.array(prompt, "<u4").tobytes(), Options(1))
     second = work.prepare(GATEWAY, request, 0)
     work.add(second)
-    assert work.allocator.start(second) and second.cached == 0
+    assert work.allocator.start(second) and second.sent == 0
     work.allocator.preempt(second)
     with monkeypatch.context() as patch:
         patch.setattr(work.cache, "has_room", lambda session, prefix: False)
         agent.finish()
-    assert work.allocator.start(second) and second.cached == 3 * BLOCK_ROWS
+    agent.tick()
+    agent.finish()
+    assert second.saved == 3 * BLOCK_ROWS

@@ -29,15 +29,16 @@ class Caches:
         work.add(session := work.prepare(0, request, 0))
         assert session.started or work.allocator.start(session)
         self._transfer()
+        self.found = session.sent
         session.sent = len(tokens)
         work.rows_returned(session, len(tokens))
         return session
 
     def turn(self, tokens):
         """Return how many of the tokens were cached."""
-        self.work.close(session := self.begin(tokens))
+        self.work.close(self.begin(tokens))
         self._transfer()
-        return session.cached
+        return self.found
 
     def _transfer(self):
         for transfer in self.work.tier.take_transfers(RING, 1):
@@ -71,7 +72,7 @@ def test_eviction_leaves_only_whole_prefixes():
         session = caches.begin(array("I", [each for each in path for _ in range(BLOCK_ROWS)]))
         for index, block in enumerate(session.blocks):
             written = path[: index + 1], session.blocks[:index]
-            assert index >= session.cached // BLOCK_ROWS or contents.get(block) == written
+            assert index >= caches.found // BLOCK_ROWS or contents.get(block) == written
             contents[block] = written
         running.append(session)
         cached = work.cache._keys.keys()

@@ -302,10 +302,6 @@ class Allocator:
         self._room.forecast.remove(session)
         self._cache.allocate(session, prefix)
         self._tier.fetch(session)
-        if not session.attempt:
-            session.cached = session.sent
-        elif not session.made:  # While it was preempted, another prompt may have got further.
-            session.cached += max(0, session.sent - session.reached)
         if session in self.turns:
             self.turns[session] = self._turn_s(session.unsent_rows)
         session.begin_attempt(self.seats.take())

@@ -359,7 +359,7 @@ class Service:
                 message = messages[session.gateway]
                 message.tokens.append((session.id, index, token, text, finish))
                 if index == session.request.generated:
-                    message.cached[session.id] = session.cached if index else session.saved
+                    message.cached[session.id] = session.saved
                     message.prefill_s[session.id] = now - session.first_sent_at
             if session.state is State.PREFILLED or index == session.request.generated:
                 self._begin_stream(session, index, now)

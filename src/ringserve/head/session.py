@@ -157,10 +157,8 @@ class Session(Whole):
         """It is `RESTING`, or will be once its rows are back."""
 
         # Its rows in the KV cache.
-        self.cached = 0
-        """Rows that it found in the prefix cache, before its first token."""
         self.saved = 0
-        """Rows of its prompt that its request is not known to have run. See `OwnRows`."""
+        """Its cached tokens: the rows of its prompt that other requests ran. See `OwnRows`."""
         self.reached = 0
         """How far it had been sent when it was preempted."""
         self.sent = 0

@@ -182,7 +182,6 @@ class Work:
     def _end_fetch(self, session: Session) -> None:
         session.sent, session.lane = session.returned, Lane.DECODE
         session.spilled_blocks = session.shared_blocks
-        session.cached = min(session.cached, session.returned)
         if session.state is not State.PREFILL:
             self.allocator.release_if_settled(session)
         elif session.ending.count and session.unsent_rows <= CATCH_UP_ROWS:

@@ -157,8 +157,8 @@ class Tokens(Struct, frozen=True, tag=True):
     tokens: list[tuple[int, int, int, bytes, int]]
     """Session, index in the answer from 0, token id, text and `Finish`."""
     cached: dict[int, int]
-    """For each session whose first token is here: how many of its `Open.tokens` were cached, less
-    the rows of its prompt that the head knows its request to have run."""
+    """For each session whose first token is here: the rows of its prompt that other requests ran.
+    It is 0 for a replay."""
     prefill_s: dict[int, float] = {}
     """And how long ago its first rows left the head."""
     cached_by_choice: tuple[int, ...] = ()
