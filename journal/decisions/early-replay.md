@@ -41,3 +41,6 @@ On four rings the second limit holds, and the lease decides as before: median 3.
 
 With many gateways, a microbatch has about one token for each. A head now joins them for up to half a round. With 96 gateways that gives two messages a round, in place of one for each of about 12 microbatches.
 One a round would make some gaps twice as long. First and last tokens leave at once, and with eight gateways or fewer nothing waits. The gain in CPU time was not measured alone.
+
+From 0.13.0 a head joins them for a whole round, since [starved gateways refused requests](../measurements/where-the-time-goes-cell.md). On three light rings with 96 gateways, a gateway
+got 29 messages a second in place of 40, reports included, and 99.7% were good either way (one run each). A single gap may now double, but an answer's mean gap cannot change.

@@ -24,9 +24,9 @@ def play(gateways, seconds=10):
     return messages / gateways / seconds, max(waits)
 
 
-def test_many_gateways_get_two_messages_a_round_and_no_token_waits_half_a_round():
+def test_many_gateways_get_one_message_a_round_and_no_token_waits_longer():
     per_s, longest_s = play(96)
-    assert per_s <= 2.05 / GAP_S and longest_s <= GAP_S / 2
+    assert per_s <= 1.05 / GAP_S and longest_s <= GAP_S + 1e-9
 
 
 def test_with_few_gateways_nothing_waits():

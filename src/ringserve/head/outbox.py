@@ -8,9 +8,7 @@ from ringserve.protocol.sessions import HeadToGateway, Tokens
 
 FEW_GATEWAYS = 8
 GATEWAY_S = 0.003
-"""Tokens wait up to this long for each gateway beyond a few, which bounds the rate of messages."""
-MOST_GAPS = 0.5
-"""They wait for no more than this share of the gap between a stream's tokens."""
+"""Tokens wait up to this long for each gateway beyond a few, and for one gap at most."""
 
 
 class Outbox:
@@ -33,7 +31,7 @@ class Outbox:
             else:
                 held[gateway] = message
         if held and now >= self._due_at:
-            self._due_at = now + min(GATEWAY_S * (gateways - FEW_GATEWAYS), MOST_GAPS * gap_s)
+            self._due_at = now + min(GATEWAY_S * (gateways - FEW_GATEWAYS), gap_s)
             leaving += held.items()
             held.clear()
         return leaving
