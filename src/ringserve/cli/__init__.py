@@ -1,7 +1,7 @@
 """The `ringserve` command.
 
-Each command is the module of its name in this package, with `add_arguments(parser)` and
-`run(args)`. Only the chosen one is imported, which keeps HTTP and SQL out of agents and stages.
+Each command is a module of this package, with `add_arguments(parser)` and `run(args)`: that of its
+name, or `operations`. Only the chosen one is imported, which keeps HTTP and SQL out of agents.
 """
 
 import argparse
@@ -53,7 +53,7 @@ COMMANDS = {
     "simulate": "run the real cores through seeded faults, on a fake clock",
     "drill": "inject faults under load, and check every promise",
 }
-
+OPERATIONS = "unload rollback promote abort replace drain undrain forget slow"
 
 TIMED_OUT = 124
 """The exit status after `--timeout`, as with timeout(1)."""
@@ -112,9 +112,10 @@ def main() -> None:
     args = argparse.Namespace(known_so_far={}, give_up_s=None)
     try:
         if command := commands.choices.get(word):  # Ctrl-C may come during the slow import.
-            module = importlib.import_module(f"{__name__}.{word.replace('-', '_')}")
+            name = "operations" if word in OPERATIONS.split() else word.replace("-", "_")
+            module = importlib.import_module(f"{__name__}.{name}")
+            command.set_defaults(run=module.run, subcommand=word)
             module.add_arguments(command)
-            command.set_defaults(run=module.run)
         _parse(parser, sys.argv[1:] or [word], args)
         if args.give_up_s:
             signal.signal(signal.SIGALRM, _time_out)

@@ -8,23 +8,10 @@ from ringserve.cli.client import Client
 from ringserve.cli.terminal import listed, say, show_result
 from ringserve.client.control import MAX_REASON_CHARACTERS, Change, Control
 from ringserve.client.link import LoaderLink, RefusedError
-from ringserve.protocol.operator import (
-    Fetched,
-    GetLoad,
-    Saved,
-    Settled,
-    Unloaded,
-    Until,
-    Wait,
-)
+from ringserve.protocol.operator import Fetched, GetLoad, Saved, Settled, Until, Wait
 from ringserve.protocol.plan.parse import DAY_S
 from ringserve.protocol.plan.schema import Plan
 from ringserve.system.errors import RingserveError
-
-NO_COPY = (
-    "this unload has no copy yet, since most copy holders are away: repeat it once they are "
-    "back. Hosts that are out of contact may go unnamed"
-)
 
 
 def add_change(parser: argparse.ArgumentParser) -> None:
@@ -84,13 +71,6 @@ def control(args: argparse.Namespace, *, patient: bool = False) -> Control:
 
 def add_no_wait(parser: argparse._ActionsContainer) -> None:
     parser.add_argument("--no-wait", action="store_true", help="return once the change is saved")
-
-
-def add_held(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "generation", type=generation, nargs="?", help="default: the load that is held"
-    )
-    add_model(parser)
 
 
 def generation(text: str) -> int:
@@ -174,7 +154,7 @@ def see_through(
         result["unconfirmed_hosts"] = settled.unconfirmed_hosts
     if notes := saved.notes + settled.notes:
         result["notes"] = notes
-    show_result(args.json, result, *lines, *notes, *_unconfirmed(settled.unconfirmed_hosts))
+    show_result(args.json, result, *lines, *notes, *unconfirmed(settled.unconfirmed_hosts))
 
 
 def _follow_way_back(client: LoaderLink, args: argparse.Namespace, generation: int) -> str:
@@ -191,18 +171,7 @@ def _follow_way_back(client: LoaderLink, args: argparse.Namespace, generation: i
     return f"generation {generation} serves as before"
 
 
-def show_unloaded(args: argparse.Namespace, unloaded: Unloaded) -> None:
-    number, hosts = unloaded.generation, unloaded.unconfirmed_hosts
-    show_result(
-        args.json,
-        {"generation": number, "unconfirmed_hosts": hosts, "has_copy": unloaded.has_copy},
-        f"generation {number} is retired",
-        *([] if unloaded.has_copy else [NO_COPY]),
-        *_unconfirmed(hosts),
-    )
-
-
-def _unconfirmed(hosts: tuple[str, ...]) -> list[str]:
+def unconfirmed(hosts: tuple[str, ...]) -> list[str]:
     if not hosts:
         return []
     return [f"not yet confirmed by {listed(hosts)}: the retired stages there stop at next contact"]
