@@ -6,9 +6,10 @@ import os
 import shutil
 import time
 from contextlib import asynccontextmanager
-from types import SimpleNamespace
 
 from ringserve.client.link import ask_ledger as ask
+from ringserve.loader.journal.records import Recovery
+from ringserve.loader.journal.state import State
 from ringserve.loader.ledger_view import Answers
 from ringserve.log.reader import Reader
 from ringserve.protocol import credentials
@@ -33,7 +34,7 @@ class Journal:
     """As much of the loader's core as the ledger uses."""
 
     def __init__(self):
-        self.state = SimpleNamespace(runs={}, live={}, past={}, recoveries=(), halted="")
+        self.state = State()
         self.dropped = []
         self._ahead_s = time.time() - clock.now()
 
@@ -53,7 +54,7 @@ class Journal:
 
     def recover(self):
         self.state.halted = ""
-        self.state.recoveries += (SimpleNamespace(at=self.runs_known_at, agents=(), gateways=()),)
+        self.state.recoveries += (Recovery(self.runs_known_at, (), ()),)
 
 
 class World:
