@@ -8,9 +8,9 @@ from pathlib import Path
 import pytest
 
 from ringserve.loader.journal import head_memo
-from ringserve.proof.local import LocalCluster
 from ringserve.protocol.cluster import Cluster
 from ringserve.system.errors import RingserveError
+from tests.clusters import RecoverableCluster
 
 SLOW_FIXTURES = (
     "machines",
@@ -44,7 +44,7 @@ def pytest_collection_modifyitems(items):
 
 
 def _throw_away_cluster(request, tmp_path_factory):
-    cluster = LocalCluster(tmp_path_factory.mktemp("c"))
+    cluster = RecoverableCluster(tmp_path_factory.mktemp("c"))
     failures = request.session.testsfailed
     _running.append(cluster)
     yield cluster

@@ -9,9 +9,10 @@ import pytest
 from ringserve.proof.history import now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
-from ringserve.proof.sickness import hang, noted
+from ringserve.proof.sickness import noted
 from ringserve.protocol.tcp import DEAD_PEER_S
 from ringserve.usage.record import Mapping
+from tests.faults.hangs import hang
 from tests.faults.holders import keep_most_copies_off
 from tests.faults.scenario import (
     BRISK,

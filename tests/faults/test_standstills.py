@@ -17,7 +17,8 @@ from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import send_signal, title
 from ringserve.proof.relay import Relay
-from ringserve.proof.sickness import hang, unkillable
+from ringserve.proof.sickness import unkillable
+from tests.faults.hangs import hang
 from tests.known.marks import given
 
 PACE = {"batch_ms": 20}

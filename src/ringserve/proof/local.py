@@ -16,7 +16,6 @@ from typing import IO, Any, Literal, TypeVar
 
 import psutil
 
-from ringserve.log import holder
 from ringserve.proof.history import (
     Event,
     Fault,
@@ -268,26 +267,6 @@ class LocalCluster:
         command = ReplaceCommand(at, now(), old, new, error)
         self.history.append(command)
         return command
-
-    def lose_log(self, backup: Path | None = None) -> None:
-        """Destroy every copy of the log, and restart the loader on a backup or an empty disk."""
-        [loader] = self.role("loader")
-        self.wipe(loader)
-        loader.faults["lost-log"] = now()
-        for node in self.role("agent") + self.role("gateway"):
-            shutil.rmtree(node.state_dir / holder.NAME, ignore_errors=True)
-        if backup:
-            shutil.copytree(backup, loader.state_dir, dirs_exist_ok=True)
-        self.restart(loader)
-
-    def backup(self) -> Path:
-        self.run("backup", folder := self.root / f"backup-{next(self._numbers)}")
-        return folder
-
-    def recover(self, *options: object) -> Any:
-        """Wait for the loader to halt or to miss its copies, and confirm what `recover` finds."""
-        wait_for(lambda: {"halted", "awaiting_copies"} & {*self.problems()}, "the loader to halt")
-        return self.json("recover", *options, *([] if "--plan" in options else ["--yes"]))
 
     def problems(self) -> list[str]:
         """The kinds of problem that `status` lists. Empty while no loader answers."""

@@ -4,7 +4,7 @@ import ctypes
 import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 import psutil
 
@@ -44,22 +44,8 @@ def unkillable(cluster: LocalCluster, stage: StageProcess) -> Iterator[None]:
     """The stage stops, and outlives SIGKILL, as a process does inside a hung device driver."""
     # A process that is traced waits for its tracer before it exits. The tracer is a thread.
     with noted(cluster, stage.host, "pause"), ThreadPoolExecutor(1) as tracer:
-        tracer.submit(_trace, stage.pid).result()
+        tracer.submit(trace, stage.pid).result()
         yield
-
-
-def hang(pid: int) -> None:
-    """The process sleeps for good, as in a deadlock. Only SIGKILL moves it."""
-
-    def let_die() -> None:
-        with suppress(ChildProcessError):
-            while os.WIFSTOPPED(os.waitpid(pid, 0)[1]):
-                pass
-
-    tracer = ThreadPoolExecutor(1)
-    tracer.submit(_trace, pid, 0).result()
-    tracer.submit(let_die)
-    tracer.shutdown(wait=False)
 
 
 def damage_cache(stage: StageProcess) -> None:
@@ -73,7 +59,7 @@ def damage_cache(stage: StageProcess) -> None:
                 os.pwrite(memory.fileno(), os.urandom(min(DAMAGED_BYTES, end - start)), start)
 
 
-def _trace(pid: int, events: int = _PTRACE_O_TRACEEXIT) -> None:
+def trace(pid: int, events: int = _PTRACE_O_TRACEEXIT) -> None:
     for request, options in (_PTRACE_SEIZE, events), (_PTRACE_INTERRUPT, 0):
         if _libc.ptrace(request, pid, None, ctypes.c_void_p(options)):
             number = ctypes.get_errno()
