@@ -16,17 +16,11 @@ from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.operator import (
     CheckHosts,
     Done,
-    GetHistory,
     GetOffer,
-    GetStatus,
-    History,
     HostsChecked,
     Offer,
     Prefetch,
     Recover,
-    Settled,
-    Status,
-    Wait,
     WaiveKeys,
 )
 from ringserve.protocol.plan.schema import Plan
@@ -97,7 +91,7 @@ def run(args: argparse.Namespace) -> None:
 
 def _repeat(client: Client, args: argparse.Namespace, given: tuple[Plan, Pin] | None) -> None:
     """Finish a recent recovery. Its command may have been interrupted before it saved its plan."""
-    history = client.call(GetHistory(), History)
+    history = Control(client).history()
     recent = takewhile(lambda event: event.at > time.time() - REPEAT_S, reversed(history.events))
     last = next((event for event in recent if event.action == "recover"), None)
     if not last or (given and not last.detail.startswith(KEPT_NOTHING)):
@@ -109,7 +103,7 @@ def _repeat(client: Client, args: argparse.Namespace, given: tuple[Plan, Pin] | 
     is_repeated = last.detail.endswith(condition(args.if_generation))
     if not is_repeated and args.if_generation != max(live, default=0):
         raise RingserveError(f"{NOT_HALTED}; the last recovery did not have this --if-generation")
-    nodes = client.call(GetStatus(), Status).nodes
+    nodes = Control(client).status().nodes
     for role, names in ("gateway", args.gateways), ("agent", args.agents):
         known = {node.name for node in nodes if node.role == role}
         absent = {node.name for node in nodes if node.role == role and not node.connected}
@@ -131,7 +125,7 @@ def _finish(
         # This joins the same load, and does not replace another that has come since.
         change = changes.change(args) | {"if_generation": 0}
         generations = [Control(client).save(*given, private_url(args.plan), change).generation]
-        settled = client.call(Wait(generations[0]), Settled)
+        settled = Control(client).wait(generations[0])
         if settled.drained:
             raise RingserveError("every ring is drained, so none answers until `ringserve undrain`")
         missing = (f"ring {ring} is placed once its hosts return" for ring in settled.missing_rings)

@@ -7,7 +7,7 @@ import http.client
 import os
 import shlex
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -253,11 +253,9 @@ async def wait_until_serving(client: Client, nodes: list[Node]) -> Status:
 
 
 def _healthy(address: str) -> bool:
-    connection = http.client.HTTPConnection(address, timeout=1)
     try:
-        connection.request("GET", "/health")
-        return connection.getresponse().status == 200
+        with closing(http.client.HTTPConnection(address, timeout=1)) as connection:
+            connection.request("GET", "/health")
+            return connection.getresponse().status == 200
     except (OSError, http.client.HTTPException):
         return False
-    finally:
-        connection.close()
