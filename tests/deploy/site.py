@@ -63,11 +63,11 @@ class Site:
     def system(self, name):
         return self._systems.setdefault(name, Services(self.root / name))
 
-    def install(self, name, machine=None):
+    def install(self, name, machine=None, only=""):
         """Return what became of its services."""
         system = self.system(name)
         system.done = []
-        list(install.install(machine or self.machine(name), system))
+        list(install.install(machine or self.machine(name), system, only))
         return [re.sub(r"ringserve.*@|\.service", "", line) for line in system.done]
 
 

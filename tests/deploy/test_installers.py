@@ -204,3 +204,16 @@ def test_an_upgrade_from_patroni_stops_postgresql_and_gives_the_keys_to_etcd(sit
     assert "stop postgres" in site.install("db2")
     assert site.system("db2").owners["member.key"] == "etcd"
     assert not (site.root / "db2/etc/ringserve-store/patroni.yml").exists()
+
+
+def test_one_role_of_a_machine_is_upgraded_and_the_others_keep_their_units(site):
+    change(site, agent={"machines": ["h1", "h2", "ctl"]})
+    unit = site.root / "ctl/etc/systemd/system/ringserve@agent.service"
+    before = unit.read_text()
+    (site.root / WHEEL).write_text("the next release")
+    site.write()
+    assert site.install("ctl", only="none") == []
+    assert site.install("ctl", only="loader") == ["restart loader"]
+    assert unit.read_text() == before  # So a crash does not upgrade it.
+    assert site.install("ctl") == ["restart agent"]
+    assert f"ExecStart={site.machine('ctl').release}/bin/ringserve" in unit.read_text()

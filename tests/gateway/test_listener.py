@@ -33,3 +33,20 @@ def test_all_waiting_connections_are_taken_in_one_turn():
 
 def test_at_the_limit_of_connections_only_a_few_are_taken_at_a_time():
     assert max(uvloop.run(taken_in_each_turn(100, room=0))) == EXTRA_ACCEPTS
+
+
+def test_a_connection_that_waits_when_the_port_closes_is_served():
+    class Greeting(asyncio.Protocol):
+        def connection_made(self, transport):
+            transport.write(b"served")
+            transport.close()
+
+    async def run():
+        with socket.create_server(("127.0.0.1", 0)) as sock:
+            listener = Listener(sock, Greeting, lambda: 1)
+            with socket.create_connection(sock.getsockname()) as client:
+                listener.close()
+                client.setblocking(False)
+                return await asyncio.get_running_loop().sock_recv(client, 10)
+
+    assert asyncio.run(run()) == b"served"
