@@ -105,6 +105,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Converting an old store to the log](decisions/converting-to-the-log.md) | 2027-01-10 | `migrate` | Stands |
 | [A loader for thousands of nodes](decisions/a-loader-for-thousands.md) | 2027-01-08 | `loader` | Stands |
 | [One command for each machine](decisions/one-command-a-machine.md) | 2027-01-08 | `deploy` | Stands |
+| [Upgrades with no outage](decisions/rolling-upgrades.md) | 2027-01-10 | `deploy` | Stands |
 
 ### The gateway
 
