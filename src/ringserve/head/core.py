@@ -351,8 +351,8 @@ class Head:
             self._close_epoch()  # No stage has the batches, and they have not come back.
         elif epoch.serves:
             self._service.tick(served_s, now, in_flight=bool(epoch.in_flight))
-            if self.closing.drained_s:
-                flex.unstarve(epoch.work, self._service.served_s)
+            epoch.work.drained_s = self.closing.drained_s
+            flex.unstarve(epoch.work, self._service.served_s)
             is_slow = bool(epoch.work.pace.budget.costs.slow_stages)
             self._seemed_slow = is_slow or (self._seemed_slow and self._service.is_empty)
             idle_s = SLOW_PROBE_S if is_slow else IDLE_PROBE_S

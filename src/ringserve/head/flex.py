@@ -1,14 +1,13 @@
 """Gives flex work the time that all other sessions leave, and a little more in a drain.
 
 A flex answer is no stream: it has no seat in a microbatch, and no pace to keep. Its rows ride in
-small steps of the prefill lane, which leave only while no other prompt waits, and which every stage
-pauses for decode. So it yields at once, with nothing to forecast or to regulate. Only while the
-devices have no other session do flex answers use the decode lane, which carries a fifth more.
+small steps of the prefill lane, which every stage pauses for decode. They leave only while no other
+prompt waits and the streams keep their pace, so flex work yields at once, with nothing to forecast.
+Only while the devices have no other session does it use the decode lane, which carries more.
 journal/decisions/flex.md has the measurements.
 """
 
 from collections.abc import Sequence
-from operator import attrgetter
 
 from ringserve.head.epoch import Epoch, NewBatch, Step
 from ringserve.head.schedule.budget import MAX_STEP_ROWS
@@ -19,13 +18,19 @@ from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Lane
 from ringserve.protocol.sessions import Share
 
-STEPS_A_STAGE = 1.5
-"""Beside other work, the rows are divided into so many steps. Then they go round soonest."""
+STEPS_A_STAGE = 0.6
+LONE_STEPS_A_STAGE = 1.5
+"""How many flex steps the prefill lane holds. With fewer, each pays its fixed cost for more."""
+STEP_TRIP = 0.2
+SLOW_TRANSIT = 0.45
+"""Shares of the target for the first token: the most that a step's own trip takes, and the transit
+above which flex work adds nothing to a full lane."""
 LONE_DECODE = 0.4
 LONE_AIM = 0.95
-LONE_TRIP = 0.2
-"""With no other work: the share of the time that decode aims for, its longest period as a share of
-the inter-token target, and a prefill step's trip as a share of the first token's target."""
+"""With no other work: the share of the time that decode aims for, and its longest period as a share
+of the inter-token target."""
+PATIENCE_S = 20.0
+"""Chat has least time to spare as a drain begins, so nothing is promoted for this long."""
 STARVED_S = 2.0
 MOST_PROMOTED = 64
 PROMOTED = Share(weight=0.1)
@@ -34,27 +39,36 @@ PROMOTED = Share(weight=0.1)
 
 def next_step(epochs: Sequence[Epoch], flying_rows: float, now: float) -> list[NewBatch]:
     """Answers go before new prompts, so no more start than the spare time can carry."""
-    wanting = sorted((each for each in epochs if each.work.flex), key=attrgetter("prefill_rows"))
-    for epoch in wanting:
+    wanting = [each for each in epochs if each.work.flex]
+    if not wanting or any(_is_behind(each.work) for each in epochs):
+        return []
+    flights = [each for epoch in epochs for each in epoch.flights[Lane.PREFILL]]
+    own = [each.ends for each in flights if each.ends and each.spans[0][0].is_flex]
+    for epoch in sorted(wanting, key=lambda each: (not each.work.drained_s, each.prefill_rows)):
         work, budget = epoch.work, epoch.work.pace.budget
         queue, is_alone = work.devices.flex, not any(work.devices.tenants)
         if epoch.in_flight >= MAX_BATCHES_IN_FLIGHT // 2:
             continue
         if is_alone and (spans := _microbatch(epoch)):
             return epoch.send(Step(Lane.DECODE, spans), epochs, now)
-        rows = flying_rows + queue.rows + len(work.queues.spare)
-        rows /= STEPS_A_STAGE * len(budget.costs.stages)
-        least = budget.least_step_rows
-        rows = min(max(rows, least / 4, 1), least)
-        if is_alone:
-            rows = budget.costs.trip.rows_within(LONE_TRIP * budget.limits.first_token_s)
-            rows = min(max(rows, least), MAX_STEP_ROWS)
-        if flying_rows >= budget.window_rows(rows) or epoch.awaits_cost:
+        steps = 1 + len(budget.costs.stages) * (LONE_STEPS_A_STAGE if is_alone else STEPS_A_STAGE)
+        least, first_s = budget.least_step_rows, budget.limits.first_token_s
+        most = min(max(budget.costs.trip.rows_within(STEP_TRIP * first_s), least), MAX_STEP_ROWS)
+        rows = sum(each.size.rows for each in own) + queue.rows + len(work.queues.spare)
+        rows = most if is_alone else min(max(rows / steps, least / 4, 1), most)
+        is_slow = any(each.sent_at < now - SLOW_TRANSIT * first_s for each in flights)
+        is_full = len(own) >= steps or (is_slow and flying_rows >= budget.window_rows(rows))
+        if is_full or epoch.awaits_cost:
             continue
         spans, rows = ([], rows) if is_alone else work.batcher.take_spare(rows, Lane.PREFILL)
         if spans := spans + work.batcher.take_prefill(queue, rows, Lane.PREFILL, now):
             return epoch.send(Step(Lane.PREFILL, spans), epochs, now)
     return []
+
+
+def _is_behind(work: Work) -> bool:
+    """A microbatch may wait for a layer of flex work at each stage, and shares its processors."""
+    return work.queues.streams > 0 and work.pace.lap_s > work.pace.budget.target_s
 
 
 def _microbatch(epoch: Epoch) -> list[Span]:
@@ -69,6 +83,8 @@ def _microbatch(epoch: Epoch) -> list[Span]:
 
 def unstarve(work: Work, served_s: float) -> None:
     """Keep a drain moving, however much other work there is. The oldest sessions go first."""
+    if work.drained_s < PATIENCE_S:
+        return
     tenant = work.tenants.named(OWN_TENANT, PROMOTED)
     for session in work.sessions.values():
         is_idle = (

@@ -67,6 +67,8 @@ class Work:
         self.quota = Quota(cache, room, self.sessions.values())
         self.handover = Handover(cache, self.allocator, self.sessions.values())
         self.predecessor_claims: tuple[Claim, ...] = ()
+        self.drained_s = 0.0
+        """See `Closing`."""
         self._joined_until = math.inf
 
     @property
