@@ -152,7 +152,7 @@ def main() -> None:
         print(f"{scene['kind']}, {end - start:.0f} s")
         lines = []
         if "pinned_s" in scene:
-            lines += run.show_phases(scene)
+            lines += () if "error" in scene else run.show_phases(scene)
             end += AFTER_RELOAD_S
         if scene["kind"] != "first":
             due = (r for r in run.requests if start <= r.due < end and not r.abandoned)

@@ -179,7 +179,9 @@ def judge_usage(report, records):
     billed, got = defaultdict(Counter), defaultdict(Counter)
     unsure = defaultdict(Counter)
     for r in records.requests:
-        if r.tokens:
+        if r.tokens and r.generation is None:  # Its client hung up as the headers came.
+            unsure[None].update(_counts(0, r.prompt_tokens, 0, r.tokens))
+        elif r.tokens:
             got[r.generation].update(
                 _counts(not r.error, r.prompt_tokens, r.cached_tokens, r.tokens)
             )
