@@ -85,6 +85,16 @@ async def test_the_only_holder_still_supplies_once_the_loader_has_lost_it(tmp_pa
 
 
 @in_a_loop
+async def test_a_chain_hears_of_its_first_hosts_failure_only_once_that_has_lasted(tmp_path, web):
+    url = f"{web.url}/elsewhere"
+    async with some_hosts(tmp_path) as hosts:
+        hosts.tell("a", url, web.pin, [1])
+        hosts.tell("b", url, web.pin, [1], ahead="a")
+        assert "which is to pass it on" in await hosts.error("b")
+        assert hosts.couriers["a"].stock.status[0].final
+
+
+@in_a_loop
 async def test_a_damaged_peer_is_worked_round(tmp_path, web):
     async with some_hosts(tmp_path) as hosts:
         # An order that stays open keeps the helper alive, and so sure of what it has written.

@@ -168,6 +168,10 @@ class Choices:
         failing_s = 0 if search and search.deferred else now - self._failing_since
         return final, min(max(FIRST_PAUSE_S, failing_s / 4), LAST_PAUSE_S)
 
+    def concerns_chain(self, search: Search, now: float) -> bool:
+        """Whether to tell those behind of a failed round. No bytes can pass that slow news."""
+        return search.met(Miss.TRYING) or now - (self._failing_since or 0) >= FINAL_S
+
 
 def in_order(pieces: Iterable[Piece]) -> list[Piece]:
     """The same order on every node, so that each piece flows down its chain as it arrives.

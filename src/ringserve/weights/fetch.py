@@ -117,7 +117,8 @@ class Fetch:
                 self._sources.clear()  # Its password may have been corrected.
                 is_final, pause_s = self.choices.round_failed(search, clock.now())
                 self._final = is_final and bool(refusal)
-                for arrival in self._arrivals.values():
+                is_news = search and self.choices.concerns_chain(search, clock.now())
+                for arrival in self._arrivals.values() if is_news else ():
                     arrival.failures += 1
                     arrival.tell()
                 tell(self.report if refusal else replace(self.report, folder=str(own)))
