@@ -1,8 +1,14 @@
 """Flex work gets the time and the cache that other sessions leave, and is no load."""
 
+from random import Random
+
 import pytest
 
+from ringserve.backends.reference import Reference
+from ringserve.backends.stand_in.weights import write_model
+from ringserve.head import flex as flex_work
 from ringserve.protocol.sessions import Share
+from tests.head.playing import play
 from tests.head.ring import Pipeline
 from tests.schedule.model_ring import ModelRing, Shape, offer
 
@@ -94,3 +100,25 @@ def test_flex_work_waits_through_an_overload_unless_its_ring_drains(drains):
     assert all(each.longest_standstill(ring.now) < 5 for each in flex)
     ring.run_dry()
     assert all(each.finished for each in (*chat, *flex))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_every_answer_is_exact_though_flex_work_is_set_aside_and_promoted(
+    seed, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(flex_work, "PATIENCE_S", 2 + 1000 * (seed % 2))
+    monkeypatch.setattr(flex_work, "STARVED_S", 0.1)
+    write_model(tmp_path, 3, seed=1)
+    ring = Pipeline(3, row_s=4e-4, folder=tmp_path, checks=True, cache_rows=640, queue_s=500)
+    random, ask = Random(seed), ring.ask
+    ring.ask = lambda *asked, **fields: ask(*asked, flex=random.random() < 0.6, **fields)
+    ring.after(1, lambda: ring.head.closing.assigned(1, leaving=True))
+    requests = play(ring, random, lambda: {"seed": random.getrandbits(64)})
+    reference = Reference(tmp_path)
+    for request in requests:
+        expected = [token for token, _, _ in reference.generate(request.prompt, request.options)]
+        assert request.tokens == expected[: len(request.tokens) if request.ended else None]
+        assert request.ended != "overloaded" or not request.fields["flex"]
+    assert sum(each.finished and each.fields["flex"] for each in requests) > 10
+    ring.run(1)
+    assert ring.head.work.cache.held == 0
