@@ -53,7 +53,8 @@ class Room:
         """The blocks that are in use, but for about those that only flex work uses."""
         flex = (each for tenant in self._flex for each in tenant.started)
         own = sum(len(each.blocks) - each.borrowed_rows // BLOCK_ROWS for each in flex)
-        return max(0, self._cache.held - own) if self.sessions or not self._flex else 0
+        most = sum(tenant.blocks for tenant in self._tenants) if self._flex else self._cache.held
+        return min(max(0, self._cache.held - own), most)
 
     @property
     def holds_flex(self) -> bool:
