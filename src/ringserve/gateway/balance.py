@@ -44,12 +44,6 @@ class Home(NamedTuple):
     other: RingId | None = None
     """Its last ring in another generation. A canary or another model may get the same text, and
     must not cost the conversation its cache."""
-    other_rows: int = 0
-
-    def rows_on(self, ring: RingId) -> int:
-        if self.ring.unplaced == ring.unplaced:
-            return self.rows
-        return self.other_rows if self.other and self.other.unplaced == ring.unplaced else 0
 
 
 class Homes(Recent[Home]):
@@ -63,12 +57,12 @@ class Homes(Recent[Home]):
         if known is None:
             home = Home(ring, rows)
         elif known.ring.generation == ring.generation:
-            home = Home(ring, rows, known.other, known.other_rows)
+            home = Home(ring, rows, known.other)
         elif known.ring.generation > ring.generation and known.rows >= rows:
             # A draining ring's late report must not call back a conversation that has moved on.
-            home = known._replace(other=ring, other_rows=rows)
+            home = known._replace(other=ring)
         else:
-            home = Home(ring, rows, known.ring, known.rows)
+            home = Home(ring, rows, known.ring)
         self.put(key, home)
 
 

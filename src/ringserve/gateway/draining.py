@@ -52,11 +52,11 @@ class Drains:
         if not (self.is_open(old) and self._ends_in_time(now, request, home.rows, old)):
             return False
         is_short = max(_spare_cache_rows(old), _spare_cache_rows(new)) < 0
-        is_cheap = _is_cheap(new, _lacking_rows(home, new))
+        is_cheap = _is_cheap(new, home.rows)
         is_in_the_way = any(not (each.begun or each.is_canary) for each in self._newer(old))
         if (is_in_the_way or (is_short and is_cheap)) and not self.fits_in_drain(now, request, old):
             return False
-        return not _has_room(home, old, new)
+        return not _has_room(home.rows, old, new)
 
     def fits_in_drain(self, now: float, request: Request, ring: RingView) -> bool:
         """Whether the answer would end before the ring's longest one does."""
@@ -167,16 +167,11 @@ def _spare_cache_rows(ring: RingView) -> float:
     return ring.report.free_cache_rows - CACHE_RESERVE * ring.generation.limits.cache_rows
 
 
-def _lacking_rows(home: Home, new: RingView) -> int:
-    return home.rows - home.rows_on(new.id)
-
-
-def _has_room(home: Home, old: RingView, new: RingView) -> bool:
+def _has_room(rows: int, old: RingView, new: RingView) -> bool:
     """Whether `new` has spare time to prefill the history, or a far shorter queue than `old`."""
-    rows = _lacking_rows(home, new)
-    target_s = new.generation.first_token_target_s(home.rows)
+    target_s = new.generation.first_token_target_s(rows)
     within_s = ROOM_SHARE * target_s
-    if _is_cheap(new, home.rows):
+    if _is_cheap(new, rows):
         room = min(_room_rows(new, within_s), max(0, _spare_cache_rows(new)))
     else:  # Its deadline is far off, so a burst would pass it, and needs no reserve.
         room = new.report.spare_rows_per_s * max(0, within_s - new.wait_s)
