@@ -14,7 +14,6 @@ from ringserve.head.session import Session
 from ringserve.head.tables import Span, size_of
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, StageCost
-from ringserve.rows import MAX_BATCH_ROWS
 
 PRESSED_AIM = 0.985
 USUAL_AIM = 0.95
@@ -39,9 +38,6 @@ TRIP_MEMORY = 12
 TRANSIT_GAIN = 0.1
 OUTLIER = 2.2
 """A trip counts as at most so many times the usual one, since a pause says little of the next."""
-COST_HEARTBEATS = 7
-ODD_COST = 1.1
-"""A few stalls make a stage look slow, so costs this far above the median of those are ignored."""
 STEP_ROOM = 2.0
 """Prefill steps are large enough for so many times the rows that are asked for."""
 _UNTIMED = RingCosts([StageCost(0, 1e-3, 1e-3, 0)], [1])
@@ -65,7 +61,6 @@ class Pace:
         """How long a step of the decode lane has lately taken to go round."""
         self._rows = self._context = self._trip_s = 0.0
         """Of the recent microbatches."""
-        self._costs: deque[RingCosts] = deque(maxlen=COST_HEARTBEATS)
         self._slowness = 1.0
         self._margin = 0.0
         self._left_at = deque([-math.inf], MAX_BATCHES_IN_FLIGHT)
@@ -101,9 +96,6 @@ class Pace:
 
     def follow(self, costs: RingCosts, limits: Limits, context: float, weight: float) -> None:
         """Take the stages' newest costs, and the traffic's. See `Budget`."""
-        self._costs.append(costs)
-        usual = sorted(self._costs, key=_step_s)[(len(self._costs) - 1) // 2]
-        costs = usual if _step_s(costs) > ODD_COST * _step_s(usual) else costs
         self.budget = Budget(costs, limits)
         self.gap_s = self.gap_s or costs.trip.step(1)
         overhead_s = self._trip_s and max(0, self._trip_s - self._known_s())
@@ -199,7 +191,3 @@ class Pace:
     def recompute_s(self, start: int, end: int) -> float:
         """How much of the ring's time it takes to compute those positions."""
         return self.cost.plain_rows(size_between(start, end)) * self.cost.row_s
-
-
-def _step_s(costs: RingCosts) -> float:
-    return costs.spacing_s(MAX_BATCH_ROWS)

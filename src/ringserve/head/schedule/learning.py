@@ -1,71 +1,53 @@
 """Learns a stage's `Cost` from the times of its steps.
 
-- For a given knee, a step's time is linear in the other five terms. So each of `KNEES` has a Kalman
-  filter, and the one that has forecast best gives the cost.
-- A filter knows which terms it has not seen at work. The first long context is therefore put down
-  to attention, and does not make the stage look slow.
-- An outlier counts for less the further out it is. A lone pause would otherwise shrink the next
-  seconds' microbatches for nothing.
-- A stage whose speed has changed is followed within three steps. The filters are rescaled only once
-  the change has lasted, so that noise cannot push them away from the measured times.
+- Steps are classed by their size. A stall only ever adds time, so one of a class's quicker recent
+  steps stands for it. The cost is the simplest that fits those, by least squares.
+- A class stays until the others contradict it, so small steps cannot change the cost of large ones.
+- If all recent steps are slow, or all are quick, the stage's speed has changed by the mildest of
+  them. One usual step undoes that.
+- A step that is larger than any before may show a new term, and says nothing of the speed.
 
 journal/decisions/cost-of-attention.md compares the alternatives.
 """
 
+import itertools
 import math
-import statistics
+from collections import defaultdict, deque
 
 import numpy as np
-import numpy.typing as npt
 
 from ringserve.head.schedule.costs import Cost, Size
 from ringserve.rows import PROBE_ROWS
 
-KNEES = np.array([0, 64, 90, 128, 180, 256, 360, 512])
-LEAST_NOISE = 0.05
-"""Of a step's time. This and the next three are standard deviations."""
-SPEED_DRIFT = 0.005
-TERM_DRIFT = 0.002
-"""How far all terms together, and each by itself, may move from one step to the next."""
-UNSEEN_DOUBT = (1 / 300, 1 / 1000, 20)
-"""Of `read_s`, `attend_s` and `score_s` before any step has shown them, in rows. Small models are
-dearest."""
-DEVIATIONS = 3.0
-"""A filter explains a time that is this near its forecast. An attention term counts once it is so
-far from 0, since what noise suggests in short contexts would be huge in a long one."""
-OUTLIER = 1.6
-OUTLIERS_THAT_COUNT = 3
-OUTLIERS_THAT_LAST = 12
-BETTER_KNEE = 0.7
-ERROR_GAIN = 0.01
-"""Another knee takes over with this share of the squared error, over about a hundred steps."""
-LEAST_ERROR = 0.04
-"""A knee that forecasts this well, as a share of the noise, stays while only steps below it run."""
-HANDOVER_GAIN = 0.03
-HANDOVER_STEP_S = 0.0005
+KNEES = 0, 64, 90, 128, 180, 256, 360, 512
+DEAREST = Size(1, 1 / 100, 1 / 500, 60)
+"""The most that each part of a size can cost, in rows. Small models are dearest."""
+KEPT_STEPS = 7
+OUTLIER = 1.4
+SPEED_STEPS = 8
+ALIKE_STEPS = 3
+ALIKE = 1.15
+"""Fewer steps show a change of speed if they agree this closely, which stalls seldom do."""
+CLOSE = 0.02
+"""A cost that is within this share of the times needs no more terms, and no new fit."""
+WORTH_A_TERM = 1.6
+"""A knee or another term must divide the squared error by this."""
 LEARN_EVERY_S = 0.1
 """Of running time. Learning from every brief step would slow their agent."""
-TINY = 1e-60
-_DRIFT = SPEED_DRIFT**2 + TERM_DRIFT**2 * np.eye(5)
-_SLACK = 1 + 1e-7 * np.eye(5)
-"""Many like steps tie the terms so closely that rounding alone would make a variance negative."""
+HANDOVER_GAIN = 0.03
+HANDOVER_STEP_S = 0.0005
+_LONG = Size(1024), Size(16, 1e6, 1e6), Size(1024, 1e5, 1e8)
+_FORMS = np.array([(1, 1, *has) for has in itertools.product((0, 1), repeat=3)])
+"""Which of `fixed_s`, `row_s`, `read_s`, `attend_s` and `score_s` a cost has."""
+_PENALTIES = WORTH_A_TERM ** np.add.outer(np.sign(KNEES), _FORMS.sum(axis=1))
+
+Timed = tuple[Size, float]
 
 
 class LearntCost(Cost):
     def __init__(self) -> None:
         super().__init__()
-        self._terms = np.zeros((len(KNEES), 5))
-        """For each knee: `fixed_s`, `row_s`, `read_s`, `attend_s` and `score_s`."""
-        self._doubt = np.zeros((len(KNEES), 5, 5))
-        """Their covariance."""
-        self._errors = np.ones(len(KNEES))
-        self._chosen = 0
-        self._speed = 1.0
-        """By how much the present run of outliers multiplies the chosen filter's terms."""
-        self._outliers: list[float] = []
-        self._noise = self._last_ratio = 0.0
-        """Noise is the mean change from step to step, which a change of speed hardly raises."""
-        self._unlearnt_s = 0.0
+        self.start_from(Cost())
 
     def calibrate(self, rows: float, seconds: float) -> None:
         """Take a step of an epoch's opening probes, which are of one row and of `PROBE_ROWS`."""
@@ -77,101 +59,99 @@ class LearntCost(Cost):
         self.start_from(self)
 
     def start_from(self, cost: Cost) -> None:
-        self.fixed_s, self.row_s, self.knee_rows, self.read_s, self.attend_s = cost.terms
-        self._chosen = int(np.abs(KNEES - cost.knee_rows).argmin())
-        self._terms[:] = cost.fixed_s, cost.row_s, cost.read_s, cost.attend_s, self.score_s
-        # No probe passes a knee. Beyond one, a step's time is about in proportion to its rows.
-        row_s = np.maximum(cost.row_s, cost.fixed_s / np.where(KNEES, KNEES, KNEES[-1]))
-        doubt = np.outer(row_s, (0, 1, *UNSEEN_DOUBT))
-        doubt[:, 0], doubt[0, 1] = cost.fixed_s * LEAST_NOISE / 2, row_s[0] / 5
-        self._doubt = _outer(doubt) * np.eye(5)
-        # A knee that the probes have ruled out must not explain a stage that has just slowed down.
-        rise = cost.of(Size(PROBE_ROWS)) / cost.of(Size(1)) - 1
-        self._errors[1:] = 1 + (rise / LEAST_NOISE) ** 2
+        self._fitted = Cost(*cost.terms)
+        """At the speed that the stage had then, as are the classes' times."""
+        sizes = [Size(1), Size(PROBE_ROWS), *(_LONG if any(cost.terms[2:]) else ())]
+        self._classes = {_class_of(size): (size, cost.of(size)) for size in sizes}
+        self._steps = defaultdict[object, deque[Timed]](lambda: deque(maxlen=KEPT_STEPS))
+        self._largest = Size(*map(max, *sizes))
+        self._ratios: deque[float] = deque(maxlen=SPEED_STEPS)
+        self._unlearnt_s = 0.0
+        self._publish(1)
 
     def observe_handover(self, seconds: float) -> None:
         usual_s = min(max(seconds, 0), 3 * self.handover_s + HANDOVER_STEP_S)
         self.handover_s += (usual_s - self.handover_s) * HANDOVER_GAIN
 
     def observe(self, size: Size, seconds: float) -> None:
-        seconds, expected_s = max(seconds, 1e-6), self.of(size) / self._speed
-        ratio = seconds / expected_s
-        change = min(abs(math.log(ratio / (self._last_ratio or ratio))), 2 * math.log(OUTLIER))
-        self._noise += (change - self._noise) * ERROR_GAIN
-        self._last_ratio = ratio
+        seconds, expected_s = max(seconds, 1e-6), self._fitted.of(size)
+        usual_s = OUTLIER * self._speed * expected_s
+        is_new = usual_s < seconds < usual_s + self._speed * self._unseen_s(size)
+        if not is_new:
+            self._ratios.append(seconds / expected_s)
+            if (speed := _speed_of(list(self._ratios))) != self._speed:
+                self._publish(speed)
         self._unlearnt_s += expected_s
-        is_usual = 1 / OUTLIER < ratio < OUTLIER
-        if is_usual and self._unlearnt_s < LEARN_EVERY_S and not self._outliers:
+        if is_new or self._unlearnt_s >= LEARN_EVERY_S:
+            self._unlearnt_s = 0
+            self._learn(size, seconds / self._speed, is_new)
+
+    def _unseen_s(self, size: Size) -> float:
+        """The most that a step can cost for being larger than any in a class."""
+        parts = zip(size, self._largest, DEAREST, strict=True)
+        rows = sum(max(0, part - largest) * each for part, largest, each in parts)
+        return rows * float(_dearest_row_s(self._fitted.fixed_s, self._fitted.row_s))
+
+    def _learn(self, size: Size, seconds: float, is_new: bool) -> None:
+        steps = self._steps[kind := _class_of(size)]
+        steps.append((size, seconds))
+        if len(steps) == 1 and not (is_new or self._miss(steps[0]) < OUTLIER**0.5):
             return
-        if self._learn(size, seconds, is_usual):
-            self._outliers = []
-        else:
-            self._outliers = [e for e in (*self._outliers, ratio) if (e > 1) == (ratio > 1)]
-        if len(self._outliers) == OUTLIERS_THAT_LAST:
-            scale = statistics.median(self._outliers)
-            self._terms *= scale
-            self._doubt *= scale**2
-            self._outliers = []
-        self._publish()
+        known = [*steps, self._classes.get(kind, steps[0])] if len(steps) < ALIKE_STEPS else steps
+        self._classes[kind] = usual = sorted(known, key=self._miss)[(len(known) - 1) // 3]
+        if abs(self._miss(usual) - 1) > CLOSE:
+            self._fitted = _fit(list(self._classes.values()))
+            misses = {kind: abs(math.log(self._miss(e))) for kind, e in self._classes.items()}
+            if misses[worst := max(misses, key=misses.__getitem__)] > math.log(OUTLIER):
+                del self._classes[worst]
+            self._publish(self._speed)
+        self._largest = Size(*map(max, self._largest, usual[0]))
 
-    def _learn(self, size: Size, seconds: float, is_usual: bool) -> bool:
-        """Update every filter. Return whether the step is usual, or a plausible one explains it."""
-        terms = self._terms
-        features = np.empty_like(terms)
-        features[:] = 1, *size
-        features[:, 1] = np.maximum(size.rows - KNEES, 0)
-        forecasts = (features * terms).sum(axis=1)
-        spread = (self._doubt @ features[:, :, None])[:, :, 0]
-        variances = (spread * features).sum(axis=1)
-        misses = seconds - forecasts
-        plausible = BETTER_KNEE * self._errors <= self._errors[self._chosen]
-        is_explained = is_usual or (misses**2 < DEVIATIONS**2 * variances)[plausible].any()
-        variances += (max(LEAST_NOISE, self._noise) * np.maximum(forecasts, seconds / OUTLIER)) ** 2
-        if is_explained:
-            self._errors += (misses**2 / variances - self._errors) * ERROR_GAIN
-        if not is_usual:
-            variances += misses**2 / 4
-        # Neither a step nor a row is free, however the noise falls.
-        least = np.maximum(terms[:, :2] / 2, terms[:, 1::-1] / 10_000)
-        terms += spread * (misses / variances)[:, None]
-        np.maximum(terms[:, :2], least, out=terms[:, :2])
-        self._doubt += _DRIFT * _outer(terms) - _outer(spread) / variances[:, None, None]
-        self._doubt *= _SLACK
-        self._unlearnt_s = 0
-        return bool(is_explained)
+    def _miss(self, step: Timed) -> float:
+        return step[1] / self._fitted.of(step[0])
 
-    def _publish(self) -> None:
-        best = int(self._errors.argmin())
-        if self._errors[best] + LEAST_ERROR < BETTER_KNEE * self._errors[self._chosen]:
-            self._chosen = best
-        recent = self._outliers[-OUTLIERS_THAT_COUNT:]
-        self._speed = speed = statistics.median(recent) if len(recent) == OUTLIERS_THAT_COUNT else 1
-        terms = _shown(self._terms[self._chosen], self._doubt[self._chosen])
-        self.fixed_s, self.row_s, self.read_s, self.attend_s, self.score_s = (
-            speed * term for term in terms
-        )
-        self.knee_rows = int(KNEES[self._chosen])
+    def _publish(self, speed: float) -> None:
+        self._speed, self.score_s = speed, speed * self._fitted.score_s
+        terms = self._fitted.times(speed).terms
+        self.fixed_s, self.row_s, self.knee_rows, self.read_s, self.attend_s = terms
 
 
-def _shown(estimate: npt.NDArray[np.float64], doubt: npt.NDArray[np.float64]) -> list[float]:
-    """The likeliest terms, if each of the last three that the steps have not shown is 0.
-
-    Steps of one kind show only two terms' sum, which then goes to the surer of them.
-    """
-    terms: list[float] = estimate.tolist()
-    least = [terms[0] / 2, terms[1] / 2, 0, 0, 0]
-    rows = dict(enumerate(doubt[2:].tolist(), 2))
-    while rows:
-        sureness, weakest = min((terms[at] / math.sqrt(max(rows[at][at], TINY)), at) for at in rows)
-        if sureness > DEVIATIONS:
-            break
-        row = rows.pop(weakest)
-        for other in (terms, *rows.values()):
-            share = other[weakest] / max(row[weakest], TINY)
-            other[:] = (value - share * each for value, each in zip(other, row, strict=True))
-            other[weakest] = 0
-    return list(map(max, terms, least))
+def _class_of(size: Size) -> tuple[int, ...]:
+    context = int(size.context / 4096).bit_length()
+    return int(size.rows).bit_length(), context, size.scored > 0
 
 
-def _outer(vectors: npt.NDArray[np.float64]) -> npt.NDArray[np.float64]:
-    return vectors[:, :, None] * vectors[:, None, :]
+def _speed_of(ratios: list[float]) -> float:
+    if 1 / OUTLIER < ratios[-1] < OUTLIER:
+        return 1
+    last = ratios[-ALIKE_STEPS:]
+    if len(last) == ALIKE_STEPS and max(last) < ALIKE * min(last):
+        return sorted(last)[1]
+    if len(ratios) == SPEED_STEPS and (min(ratios) > OUTLIER or max(ratios) < 1 / OUTLIER):
+        return min(ratios, key=lambda ratio: abs(math.log(ratio)))
+    return 1
+
+
+def _dearest_row_s(fixed_s: float, row_s: float) -> float:
+    """Rows look free until a step passes the knee. Beyond it, time is in proportion to them."""
+    return np.maximum(row_s, fixed_s / KNEES[3])  # type: ignore[no-any-return]
+
+
+def _fit(steps: list[Timed]) -> Cost:
+    """Solve for each knee and each form at once, and take the best."""
+    parts = np.tile([(1.0, *size) for size, _ in steps], (len(KNEES), 1, 1))
+    parts[:, :, 1] = np.maximum(parts[:, :, 1] - np.array(KNEES)[:, None], 0)
+    parts /= np.array([seconds for _, seconds in steps])[:, None]
+    scales = parts.max(axis=(0, 1)) + 1e-30
+    parts = (parts / scales)[:, None] * _FORMS[:, None]
+    squares = parts.swapaxes(2, 3) @ parts + 1e-9 * np.eye(5)
+    terms = np.linalg.solve(squares, parts.sum(axis=2)[..., None])[..., 0] / scales
+    # Neither a step nor a row is free, however the noise falls.
+    terms[..., 0] = np.maximum(terms[..., 0], min(s / size.rows for size, s in steps) / 100)
+    terms[..., 1] = np.maximum(terms[..., 1], terms[..., 0] / 10_000)
+    most = _dearest_row_s(terms[..., :1], terms[..., 1:2]) * np.array(DEAREST[1:])
+    terms[..., 2:] = np.clip(terms[..., 2:], 0, most)
+    errors = ((parts @ (terms * scales)[..., None] - 1) ** 2).mean(axis=(2, 3))
+    knee, form = divmod(int(((errors + CLOSE**2) * _PENALTIES).argmin()), len(_FORMS))
+    fixed_s, row_s, read_s, attend_s, score_s = terms[knee, form].tolist()
+    return Cost(fixed_s, row_s, KNEES[knee], read_s, attend_s, score_s=score_s)

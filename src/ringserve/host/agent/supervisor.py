@@ -404,8 +404,8 @@ class Supervisor:
         else:
             self.cost.calibrate(step.size.rows, seconds)
             self._layers_cost.calibrate(step.size.rows, layers_s)
-        # An announced decode step may have waited for its rows, which is no cost of this stage.
-        if not (step.background or step.resumes) and (first.lane is Lane.PREFILL or not step.flag):
+        # Running ahead hides a longer step's handover. If one shows, it is a stall or a wait.
+        if not (step.background or step.resumes or step.lead_s):
             self.cost.observe_handover(step.freed_at - step.given_at - seconds)
         self._ran_s += seconds
         if self.cost.row_s:
