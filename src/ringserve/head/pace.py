@@ -27,8 +27,6 @@ BEHIND_SHARE = 0.01
 MARGIN_GAIN = 1.5e-4
 SETTLED_TOKENS = 40
 """The margin grows while more than `BEHIND_SHARE` of the answers of this length are behind."""
-EASY_DECODE = 0.25
-"""Beside prefill, decode takes more of the ring than this only to meet its target."""
 LONGEST_PERIOD = 6
 """Streams that yield to replays still get a token in so many times their target."""
 WORTH_HOLDING = 1.1
@@ -104,9 +102,12 @@ class Pace:
     # Decode
 
     def size_microbatches(
-        self, streams: float, share: float, others: Load, aim: float, *, has_prefill: bool
+        self, streams: float, share: float, others: Load, aim: float, free: float
     ) -> None:
-        """`share` is below 1 if all streams must slow down, to leave the rest to prefill."""
+        """`share` is below 1 if all streams must slow down, to leave the rest to prefill.
+
+        `free` is what prefill leaves of the ring. Decode takes more only to meet its aim.
+        """
         budget = self.budget
         longest_s = self.aim_s = budget.target_s * min(aim, PRESSED_AIM - self._margin)
         if streams:
@@ -114,8 +115,7 @@ class Pace:
             longest_s = max(longest_s, yielding_s, budget.shortest_period_s(streams, MOST_DECODE))
         own = self.own_load = budget.load(streams, longest_s)
         self.load = Load(own.stage + others.stage, own.link + others.link)
-        easy = EASY_DECODE * (aim == USUAL_AIM and share == 1) if has_prefill else 1
-        spare = max(0, easy - self.load.most)
+        spare = max(0, free - self.load.most)
         self.microbatches = budget.microbatches(streams, max(own.most + spare, 1e-9), longest_s)
 
     def next_microbatch_at(self, ready: Iterable[Session]) -> float:

@@ -14,6 +14,10 @@ from ringserve.protocol.plan.schema import Limits
 
 PRESSED = 0.1
 """Prompts queue for time if they take this share of `first_token_s` to read."""
+PREFILL_ROOM = 1.6
+"""Prefill keeps so many times what its rows have lately taken, for its fixed costs and its bursts."""
+MOST_FREE = 0.6
+"""Prefill stands still during decode, so more would make even a lone prompt slow."""
 SHORT_S = 3.0
 """The cache counts as short of room for this long after a prompt has found none."""
 STRETCH = 5
@@ -33,6 +37,8 @@ class Regulator:
         self._tenants = tenants
         self._pace = pace
         self._decode_share = 1.0
+        self._free = 0.0
+        """The share of the ring that recent prefill leaves to decode."""
         self._short_s = self._stretched_s = 0.0
         self._blocked = 0
         """How many waiting sessions lacked room in the cache, at the last tick."""
@@ -67,14 +73,15 @@ class Regulator:
         has_prefill = is_reading or len(devices.waiting) > self._blocked
         is_pressed = self.wait_s > PRESSED * pace.budget.limits.first_token_s and not is_short
         aim = CONTESTED_AIM if self._is_contested else PRESSED_AIM if is_pressed else USUAL_AIM
-        if self._sized_for != (facts := (streams, has_prefill, aim)):
+        free = self._free * (aim == USUAL_AIM) if has_prefill else 1
+        if self._sized_for != (facts := (streams, free, aim)):
             self._sized_for = facts
             others = devices.load_beside(pace)
             share = self._decode_share
             if share < 1:
                 share *= streams / max(1, streams, sum(each.streams for each in devices.tenants))
             seats = streams if share < 1 else shares.seats(self._tenants, streams)
-            pace.size_microbatches(seats, share, others, aim, has_prefill=has_prefill)
+            pace.size_microbatches(seats, share, others, aim, free)
 
     def gap_s(self, tenant: Tenant) -> float:
         """How far a stream's deadline moves with each token."""
@@ -88,6 +95,8 @@ class Regulator:
         doors = devices.doors.values()
         queues = devices.waiting.queues.values()
         is_flooded = bool(doors) or any(q.sessions[0].priority < Priority.PROMPT for q in queues)
+        read = PREFILL_ROOM * devices.prefilled.per_s(now) / pace.most_rows_per_s
+        self._free = min(1 - read, MOST_FREE) * (self._decode_share == 1 and not doors)
         has_rivals = len({each.name for each in devices.tenants}) > 1
         is_slowed = any(each.is_slowed for each in devices.tenants)
         self._is_contested = has_rivals and (is_flooded or is_slowed)

@@ -24,7 +24,7 @@ MOST_DECODE = 0.85
 """The share of a stage's time that decode may take while there is prefill."""
 LEAST_EFFICIENCY = 0.1
 """A target is out of reach if a microbatch that met it would spend less of its step on rows."""
-WORTH_A_MICROBATCH = 1.08
+WORTH_A_MICROBATCH = 1.04
 """One more microbatch must shorten the period by this factor, since it costs CPU time."""
 TRANSIT_SHARE = 0.62
 """How much of the time to first token a prompt may spend going round. It queues in the rest."""
