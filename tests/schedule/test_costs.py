@@ -75,6 +75,18 @@ def test_a_stage_that_slows_down_is_followed_within_three_steps(context):
     assert stage.slowdown() == pytest.approx(1, abs=0.1)
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_stalls_in_a_fifth_of_the_small_steps_do_not_make_a_stage_look_slow(seed):
+    rng, true = Random(seed), Cost(0.002, 20e-6)
+    stage, slow_steps = Stage(true), 0
+    for step in range(2000):
+        size = Size(rows := rng.randint(1, 6), rows * (20 + step % 200), rows * (20 + step % 200))
+        stall_s = (rng.random() < 0.2) * rng.expovariate(1 / 0.02)
+        stage.learnt.observe(size, true.of(size) * rng.lognormvariate(0, 0.05) + stall_s)
+        slow_steps += stage.slowdown() > 1.5
+    assert slow_steps <= 2
+
+
 def test_check_predicts_less_for_long_contexts_only_if_attention_has_a_cost():
     def predicted(cost, context):
         east, limits = ring("east", "a a b b c c d d e e f f", 96), Limits(cache_rows=10**9)

@@ -6,7 +6,7 @@ from tests.schedule.model_ring import ModelRing, Shape, offer
 
 def test_a_host_that_keeps_pausing_shows_as_strain_and_one_pause_does_not():
     ring = ModelRing(Shape(check_order=False))
-    offer(ring, 8, 45, 400, 100)
+    requests = offer(ring, 12, 45, 400, 100)
     ring.run(20)
     ring.pause("h3", 1)
     ring.run(5)
@@ -15,6 +15,7 @@ def test_a_host_that_keeps_pausing_shows_as_strain_and_one_pause_does_not():
         ring.after(second, ring.pause, "h3", 0.4)
     ring.run(20)
     assert ring.report(1).strain > MISSES
+    assert not [each for each in requests if each.count == 100][-1].good
 
 
 def test_a_head_reports_how_long_its_heartbeats_have_been_missing():

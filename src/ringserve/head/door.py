@@ -1,8 +1,8 @@
 """How long a tenant's queue may be when a prompt arrives that cannot be on time.
 
 A queue helps with a burst, and with clients that each wait for their answers. In an overload it
-would only spend the ring on late prompts. So the door shuts once refusals last or the tenant's
-sessions keep growing, and a shut door allows almost no queue.
+would only spend the ring on late prompts. So the door shuts once refusals last, or the queue grows
+and its clients are no fixed pool. A shut door allows almost no queue.
 
 The retries of waiting clients look like an overload until they are let in. So the door opens again
 when refusals stop, when demand falls, and from time to time. journal/decisions/self-clocked-head.md
@@ -21,15 +21,20 @@ BURST_QUEUES = 3.2
 """The longest queue that a burst may leave, in times `queue_s`. 800 clients can start together."""
 FEW_REFUSALS = 8
 """So many in a row may be chance, as when a few long prompts find the cache full."""
-FULL = 0.7
-"""A queue that takes this share of `queue_s` to read is too long to wait for a lull."""
-CALM_S = 5.0
+LONG = 0.5
+"""A queue that takes this share of `first_token_s` to read, for `queue_s` on end, has settled."""
+WANDER = 0.5
+GROWN = 1.2
+"""A fixed pool of clients then keeps its sessions within so many square roots of their number.
+If they leave that range either way while the queue grows by this factor, it is an overload."""
+CALM_S = 20.0
 """An overload is over after so long with no refusal."""
 FIRST_SHUT_S = 30.0
 NEXT_SHUT_S = 240.0
 """Opening the door in an overload makes some prompts late, so it is tried rarely."""
-FALLS = {5.0: 0.8, 20.0: 0.9}
-"""Demand has fallen if its rate over so many seconds is clearly below this share of too much."""
+DEMAND_S = 5.0
+FALL = 0.7
+"""Demand has fallen if its rate over that time is clearly below this share of too much."""
 NEW_QUEUE = 0.125
 LATER_QUEUE = 0.28
 """What a new conversation and a later turn may find behind a shut door, in times `first_token_s`.
@@ -44,23 +49,21 @@ class Door:
     burst_s: float = 0
     """The shortest that the queue has been since its burst."""
     settled_at: float = math.inf
-    most_sessions: float = 0
-    """After `settled_at`, more sessions than this are an overload."""
+    pool: int = 0
+    pool_wait_s: float = 0
+    """The tenant's sessions and its queue at `settled_at`."""
     refusing_since: float = math.inf
     refusals: int = 0
     refused_at: float = -math.inf
     opens_at: float = math.inf
     """It is finite while the door is shut."""
     has_reopened: bool = False
-    clears: bool = False
-    """It is shut on a queue so long that no lull would read it, so late prompts go first."""
-    demands: dict[float, Rate] = field(default_factory=lambda: {s: Rate(s) for s in FALLS})
-    excess: dict[float, float] = field(default_factory=lambda: dict.fromkeys(FALLS, 0))
-    """The requests in each of those times that are known to be too many."""
+    demand: Rate = field(default_factory=lambda: Rate(DEMAND_S))
+    excess: float = 0
+    """So many requests in `DEMAND_S` are known to be too many."""
 
     def asked(self, now: float, replays: object) -> None:
-        for rate in self.demands.values():
-            rate.add(1, now)
+        self.demand.add(1, now)
         if replays:  # They may have come since the last tick.
             self.burst_until = now + BURST_S
 
@@ -96,34 +99,30 @@ class Door:
         if replays:
             self.burst_until, self.settled_at = now + BURST_S, math.inf
         self.burst_s = wait_s if now < self.burst_until else min(self.burst_s, wait_s)
-        self.clears = self.is_shut and (self.clears or wait_s > FULL * limits.queue_s)
         if self.is_shut:
             self._watch_demand(limits, wait_s, now)
-        elif wait_s <= limits.first_token_s and not self.has_reopened:
-            self.settled_at, self.most_sessions = math.inf, 0
+        elif wait_s <= LONG * limits.first_token_s and not self.has_reopened:
+            self.settled_at = math.inf
         elif now < self.settled_at:
             self.settled_at = min(self.settled_at, now + limits.queue_s)
-            self.most_sessions = max(self.most_sessions, sessions + math.sqrt(sessions))
-        elif sessions > self.most_sessions:
-            self._shut(now)
+            self.pool, self.pool_wait_s = sessions, wait_s
+        elif abs(sessions - self.pool) > WANDER * math.sqrt(self.pool) + 1:
+            if wait_s > GROWN * self.pool_wait_s:
+                self._shut(now)
         elif now > self.settled_at + limits.queue_s:
             self.has_reopened = False
         return bool(wait_s or self.is_shut or now < self.refused_at + CALM_S)
 
     def _watch_demand(self, limits: Limits, wait_s: float, now: float) -> None:
-        per_s = self.demands[min(FALLS)].per_s(now)
-        demand = {seconds: rate.per_s(now) for seconds, rate in self.demands.items()}
+        asked = self.demand.per_s(now) * DEMAND_S
         if not self.has_reopened:
-            self.excess = {s: max(demand[s] * s, count) for s, count in self.excess.items()}
-        has_fallen = wait_s <= limits.first_token_s and any(
-            max(per_s, demand[s]) * s < FALLS[s] * count - 1.5 * math.sqrt(count)
-            for s, count in self.excess.items()
-        )
+            self.excess = max(asked, self.excess)
+        fallen = FALL * self.excess - 1.5 * math.sqrt(self.excess)
+        has_fallen = wait_s <= limits.first_token_s and asked < fallen
         is_calm = now > self.refused_at + CALM_S
         if has_fallen or is_calm or now > self.opens_at:
             # Refused clients have this long to return. The first timed try is brief, and so cheap.
             is_brief = not (has_fallen or is_calm or self.has_reopened)
             self.settled_at = now + (BURST_S if is_brief else limits.queue_s)
             self.opens_at, self.has_reopened = math.inf, not is_calm
-            self.excess = {seconds: per_s * seconds for seconds in FALLS}
-            self.most_sessions, self.refusing_since = 0, now
+            self.excess, self.refusing_since = asked, now

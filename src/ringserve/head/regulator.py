@@ -15,7 +15,7 @@ from ringserve.protocol.plan.schema import Limits
 PRESSED = 0.1
 """Prompts queue for time if they take this share of `first_token_s` to read."""
 PREFILL_ROOM = 1.6
-"""Prefill keeps so many times what its rows have lately taken, for its fixed costs and its bursts."""
+"""Prefill keeps so many times what its rows have lately taken, for fixed costs and bursts."""
 MOST_FREE = 0.6
 """Prefill stands still during decode, so more would make even a lone prompt slow."""
 SHORT_S = 3.0
