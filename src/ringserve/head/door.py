@@ -21,6 +21,8 @@ BURST_QUEUES = 3.2
 """The longest queue that a burst may leave, in times `queue_s`. 800 clients can start together."""
 FEW_REFUSALS = 8
 """So many in a row may be chance, as when a few long prompts find the cache full."""
+FULL = 0.7
+"""A queue that takes this share of `queue_s` to read is too long to wait for a lull."""
 LONG = 0.5
 """A queue that takes this share of `first_token_s` to read, for `queue_s` on end, has settled."""
 WANDER = 0.5
@@ -32,9 +34,8 @@ CALM_S = 20.0
 FIRST_SHUT_S = 30.0
 NEXT_SHUT_S = 240.0
 """Opening the door in an overload makes some prompts late, so it is tried rarely."""
-DEMAND_S = 5.0
-FALL = 0.7
-"""Demand has fallen if its rate over that time is clearly below this share of too much."""
+FALLS = {5.0: 0.7, 20.0: 0.9}
+"""Demand has fallen if its rate over so many seconds is clearly below this share of too much."""
 NEW_QUEUE = 0.125
 LATER_QUEUE = 0.28
 """What a new conversation and a later turn may find behind a shut door, in times `first_token_s`.
@@ -55,21 +56,24 @@ class Door:
     refusing_since: float = math.inf
     refusals: int = 0
     refused_at: float = -math.inf
-    opens_at: float = math.inf
+    shut_at: float = math.inf
     """It is finite while the door is shut."""
     has_reopened: bool = False
-    demand: Rate = field(default_factory=lambda: Rate(DEMAND_S))
-    excess: float = 0
-    """So many requests in `DEMAND_S` are known to be too many."""
+    clears: bool = False
+    """It is shut on a queue so long that no lull would read it, so late prompts go first."""
+    demands: dict[float, Rate] = field(default_factory=lambda: {s: Rate(s) for s in FALLS})
+    excess: dict[float, float] = field(default_factory=lambda: dict.fromkeys(FALLS, 0))
+    """The requests in each of those times that are known to be too many."""
 
     def asked(self, now: float, replays: object) -> None:
-        self.demand.add(1, now)
+        for rate in self.demands.values():
+            rate.add(1, now)
         if replays:  # They may have come since the last tick.
             self.burst_until = now + BURST_S
 
     @property
     def is_shut(self) -> bool:
-        return self.opens_at < math.inf
+        return self.shut_at < math.inf
 
     def longest_wait_s(self, limits: Limits, wait_s: float, now: float, *, is_new: bool) -> float:
         """For a prompt that finds a queue of `wait_s`."""
@@ -89,8 +93,7 @@ class Door:
 
     def _shut(self, now: float) -> None:
         if not self.is_shut:
-            self.opens_at = now + (NEXT_SHUT_S if self.has_reopened else FIRST_SHUT_S)
-            self.refused_at = now
+            self.shut_at = self.refused_at = now
 
     def tick(
         self, limits: Limits, wait_s: float, sessions: int, now: float, replays: object
@@ -99,6 +102,7 @@ class Door:
         if replays:
             self.burst_until, self.settled_at = now + BURST_S, math.inf
         self.burst_s = wait_s if now < self.burst_until else min(self.burst_s, wait_s)
+        self.clears = self.is_shut and (self.clears or wait_s > FULL * limits.queue_s)
         if self.is_shut:
             self._watch_demand(limits, wait_s, now)
         elif wait_s <= LONG * limits.first_token_s and not self.has_reopened:
@@ -114,15 +118,20 @@ class Door:
         return bool(wait_s or self.is_shut or now < self.refused_at + CALM_S)
 
     def _watch_demand(self, limits: Limits, wait_s: float, now: float) -> None:
-        asked = self.demand.per_s(now) * DEMAND_S
+        per_s, shut_s = self.demands[min(FALLS)].per_s(now), now - self.shut_at
+        demand = {seconds: rate.per_s(now) for seconds, rate in self.demands.items()}
         if not self.has_reopened:
-            self.excess = max(asked, self.excess)
-        fallen = FALL * self.excess - 1.5 * math.sqrt(self.excess)
-        has_fallen = wait_s <= limits.first_token_s and asked < fallen
+            self.excess = {s: max(demand[s] * s, count) for s, count in self.excess.items()}
+        has_fallen = wait_s <= limits.first_token_s and any(
+            max(per_s, demand[s]) * s < FALLS[s] * count - 1.5 * math.sqrt(count)
+            for s, count in self.excess.items()
+            if s < shut_s  # Clients that the queue held were not asking.
+        )
         is_calm = now > self.refused_at + CALM_S
-        if has_fallen or is_calm or now > self.opens_at:
+        if has_fallen or is_calm or shut_s > (NEXT_SHUT_S if self.has_reopened else FIRST_SHUT_S):
             # Refused clients have this long to return. The first timed try is brief, and so cheap.
             is_brief = not (has_fallen or is_calm or self.has_reopened)
             self.settled_at = now + (BURST_S if is_brief else limits.queue_s)
-            self.opens_at, self.has_reopened = math.inf, not is_calm
-            self.excess, self.refusing_since = asked, now
+            self.shut_at, self.has_reopened = math.inf, not is_calm
+            self.excess = {seconds: per_s * seconds for seconds in FALLS}
+            self.refusing_since = now

@@ -28,8 +28,7 @@ REPLAY_SHARE = 0.99
 MOST_BOOST = 7 / 8
 """The share of prefill that answers may take, at any weight, if they would be silent too long."""
 SHUT_SHARE = 0.25
-CLEARING_S = 4.0
-"""An overload leaves late prompts nothing, so they get that share, or enough for this time."""
+"""Late prompts get this much in an overload, which leaves them nothing otherwise."""
 NEGLECTED_S = 2.0
 LATE_SHARES = 0.5, 0.9
 """Late prompts get a part of their tenant's prefill once they need the first, up to the second."""
@@ -124,11 +123,11 @@ def _press(
         if late := queue.sessions[queue.index(Priority.LATE) :]:
             own_rate = pace.prefill_rows_per_s * min(1, want.weight / queued)
             need = rate_for(late, [each.deadline for each in late]) / own_rate
-            need *= need >= LATE_SHARES[0]
-            fresh = [waiting.rows_for(each) for each in late if not each.has_begun]
-            if name in devices.doors and devices.doors[name].is_shut:
-                need = max(need, SHUT_SHARE, sum(fresh) / own_rate / CLEARING_S)
-            queue.late_share = min(need, LATE_SHARES[bool(fresh)])
+            door = devices.doors.get(name)
+            need = 1 if door and door.clears else need
+            is_waiting = not all(each.has_begun for each in late)
+            queue.late_share = min(need, LATE_SHARES[is_waiting]) * (need >= LATE_SHARES[0])
+            queue.late_share = max(queue.late_share, SHUT_SHARE * bool(door and door.is_shut))
             begun = [each for each in late if each.has_begun]
             # Streams give way only for the longest silence, since slowing them makes all miss.
             dues = [max(s.deadline, s.silent_since + unserved_s + silence_s) for s in begun]
