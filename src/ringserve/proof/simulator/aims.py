@@ -28,7 +28,7 @@ class Aim:
 
 AIMS = {
     "recoveries": Aim((LOST_LOG, "load", "unload", "pause of a gateway"), 0.7),
-    "lost keys": Aim((LOST_LOG,), 5, 3, mix=replace(MIX, keyed=1, resent=0.9)),
+    "lost keys": Aim((LOST_LOG,), 5, 2, mix=replace(MIX, keyed=1, resent=0.9), seconds=30),
     "old disks": Aim(
         ("old disk of the loader", "empty disk of the loader", "load", "unload"), 1, 2
     ),
