@@ -181,6 +181,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The log in the simulator](decisions/the-log-in-the-simulator.md) | 2027-01-10 | `proof` | Stands |
 | [Taking out each safeguard](decisions/safeguards.md) | 2027-01-05 | all | In part: Only those of the fence, the lease, the log and usage are kept |
 | [Which known issues are limits](decisions/true-limits.md) | 2027-01-08 | all | Stands |
+| [Making proof and the commands smaller](decisions/smaller-proof.md) | 2027-01-10 | `proof`, `cli` | Stands |
 
 ## Measurements
 
