@@ -1,5 +1,7 @@
 # Importing an old journal
 
+The frozen fold has since been [replaced](smaller-control-plane.md#the-old-journals) by a replay through today's state.
+
 ## The problem
 
 Journal formats 1 to 5 hold history, from which the loader guessed what the operator wanted. Format 6 holds the intent.
