@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -15,7 +16,6 @@ from ringserve.backends.interface import Pin
 from ringserve.loader.journal import stored
 from ringserve.loader.journal.state import State
 from ringserve.migrate.journal import payloads
-from ringserve.migrate.tables import Tables
 from ringserve.protocol import operator as op
 from ringserve.protocol.state_file import StateFile
 from ringserve.system.errors import RingserveError
@@ -41,9 +41,8 @@ def converted(entries, version=5, term=1):
 
 
 def converted_from(database):
-    return [
-        *map(msgspec.msgpack.encode, stored.decode(payloads(Tables(database), UNIX_TIME + 100)))
-    ]
+    old = SimpleNamespace(execute=lambda sql: database.execute(sql).fetchall())
+    return [*map(msgspec.msgpack.encode, stored.decode(payloads(old, UNIX_TIME + 100)))]
 
 
 def upgraded(entries):

@@ -48,8 +48,7 @@ def dies_at_point(number, work):
             return execute
 
         try:
-            for kind in Database, tables.Tables:
-                kind.execute = fatal(kind.execute)
+            Database.execute = fatal(Database.execute)
             work()
             os._exit(0)
         finally:
@@ -129,7 +128,7 @@ def test_a_fenced_store_is_not_converted_again_when_its_log_is_lost(tmp_path, fo
 def test_a_store_that_an_earlier_release_still_has_open_is_left_alone(tmp_path, folder):
     with (folder / "keys.lock").open() as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        with pytest.raises(StoreError, match="in use by a loader of an earlier release"):
+        with pytest.raises(StoreError, match="is in use by another process"):
             converted(tmp_path, folder, 0)
     assert old_format(folder) == 6
 
@@ -155,7 +154,6 @@ def test_a_dump_that_is_half_restored_is_not_converted(tmp_path, postgres, table
     folders.unpack("0.10.0-patroni", tmp_path)
     with tables.opened(url := folders.restore(tmp_path, postgres)) as old:
         old.journal.execute(f"ALTER TABLE {table} DROP CONSTRAINT {table}_pkey")
-        old.journal.execute("COMMIT")
     with pytest.raises(StoreError, match="let the restore finish"):
         converted(tmp_path, url, 0)
     assert old_format(url) == 6

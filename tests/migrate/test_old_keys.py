@@ -51,6 +51,7 @@ FORMAT_4 = (
 def old(request, tmp_path):
     in_postgres = request.param == "postgres"
     location = request.getfixturevalue("postgres").database() if in_postgres else tmp_path
+    (tmp_path / "keys.sqlite").touch()
     with tables.opened(location) as store:
         yield store.keys
 

@@ -7,13 +7,14 @@ rows.
 import math
 from collections.abc import Iterable, Iterator
 from itertools import islice
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple
 
 import msgspec
 import pyzstd
 from msgspec.structs import astuple, replace
 
 from ringserve.migrate.runs import Cut, Run
+from ringserve.migrate.tables import Tables
 from ringserve.protocol.usage import NEVER, Gap
 from ringserve.rows import tenant_id
 from ringserve.system.errors import RingserveError
@@ -37,11 +38,6 @@ MADE_UP = {
 
 Row = tuple[Any, ...]
 Rows = dict[str, list[Row]]
-
-
-class Tables(Protocol):
-    def has_table(self, name: str) -> bool: ...
-    def rows(self, sql: str) -> Iterable[Row]: ...
 
 
 class _Head6(NamedTuple):

@@ -23,7 +23,7 @@ HAS_REPLAYED = (
     " WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'"
 )
 """A standby waits like this once it has replayed all of its own log."""
-SETTINGS = "listen_addresses = ''\nunix_socket_directories = '{}'\nfsync = off\n"
+SETTINGS = "listen_addresses = ''\nunix_socket_directories = '{}'\n"
 ACCESS = "local all all trust\nlocal replication all trust\n"
 """The socket is in a private folder."""
 

@@ -153,7 +153,6 @@ class Upgrade:
             # The term deposes an old loader that is still running. No node has seen it.
             fence = "UPDATE leader SET format = format + ?, term = term + 1 WHERE format < ?"
             old.journal.execute(fence, (FENCE, FENCE))
-            old.journal.execute("COMMIT")
         yield "journal", last
 
     async def lead(self, core: Loader, keys: KeyService, writer: Writer) -> NoReturn:
