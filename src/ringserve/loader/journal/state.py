@@ -1,6 +1,6 @@
 """The loader's state: a fold over the journal, the same in replay as in normal running."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from copy import deepcopy
 from typing import assert_never, get_args
 
@@ -443,10 +443,13 @@ class State(Struct):
 
     def _drop_move(self, ring: LiveRing, but_for: tuple[str, ...] = ()) -> None:
         """Cancel the ring's move, and note that its hosts may have started stages."""
-        if ring.move and ring.state.has_stages:
-            for host in sorted(set(ring.move.hosts) - set(ring.hosts) - set(but_for)):
-                self.leftovers.setdefault(host, {})[ring.id.generation] = self.sequence
+        if ring.move:
+            self._leave_stages(ring, sorted(set(ring.move.hosts) - {*ring.hosts, *but_for}))
         ring.move = None
+
+    def _leave_stages(self, ring: LiveRing, hosts: Iterable[str]) -> None:
+        for host in hosts if ring.state.has_stages else ():
+            self.leftovers.setdefault(host, {})[ring.id.generation] = self.sequence
 
     def _hand_over(self, ring: LiveRing, at: float) -> None:
         outgoing = LiveRing(
@@ -499,11 +502,9 @@ class State(Struct):
         ring = live.rings.get(move.ring) if live else None
         if ring is None or len(move.hosts) != len(ring.ring.stages):
             return
-        stale = [each for each in (ring, ring.outgoing) if each and move.covers(each.id)]
-        for each in stale:
-            if each.state.has_stages:
-                for host in each.ring.substitutions(move.hosts):
-                    self.leftovers.setdefault(host, {})[move.generation] = self.sequence
+        for each in ring, ring.outgoing:
+            if each and move.covers(each.id):
+                self._leave_stages(each, each.ring.substitutions(move.hosts))
         if ring.outgoing and move.covers(ring.outgoing.id):
             ring.outgoing = None
         if move.covers(ring.id):
@@ -518,9 +519,7 @@ class State(Struct):
                 continue
             if ring.state >= RingState.SERVING:
                 self.unsilenced[ring.id.generation, ring.id.ring] = ring
-            if ring.state.has_stages:
-                for host in ring.all_hosts:
-                    self.leftovers.setdefault(host, {})[ring.id.generation] = self.sequence
+            self._leave_stages(ring, ring.all_hosts)
             ring.state = RingState.RETIRED
             ring.sequence = self.sequence
             if ring.move and ring.move.replaces:  # The ring may still be a failed load's way back.
