@@ -241,14 +241,10 @@ class LedgerService:
             except TimeoutError:
                 raise StoreError(UNCONFIRMED) from None
 
-    @property
-    def _may_expire(self) -> bool:
-        return clock.now() >= self._expire_at and self._loader.word.sure
-
     async def _expire(self) -> None:
         """Delete expired details, for as long as reports gather, so that expiry keeps up."""
         until = clock.now() + self._gather_s
-        while self._may_expire:
+        while clock.now() >= self._expire_at and self._loader.word.sure:
             if not await self._call(self._ledger.expire):
                 await self._share()  # So that every gateway which has heard a horizon is awaited.
                 self._horizon = await self._call(partial(self._advance, self._running_since()))
@@ -421,7 +417,14 @@ class LedgerService:
         self._work.set() if self._waiting else self._work.clear()
 
     async def _answer(self, link: Link, message: wire.OperatorToLedger) -> None:
-        work = asyncio.ensure_future(self._work_for(link, message))
+        work: asyncio.Task[wire.Answer | None]
+        match message:
+            case wire.Keep(requests):
+                work = asyncio.create_task(self._keep(requests))
+            case wire.Accept(gap):
+                work = asyncio.create_task(self._accept(gap))
+            case _:
+                work = asyncio.create_task(self._search(link, message))
         try:
             while not (await asyncio.wait([work], timeout=TICK_S))[0]:
                 await self._loader.ask()  # A paused loader must look silent.
@@ -433,17 +436,6 @@ class LedgerService:
             link.send(wire.Unanswerable(f"the store cannot do that: {error}"))
         finally:
             work.cancel()
-
-    def _work_for(
-        self, link: Link, message: wire.OperatorToLedger
-    ) -> Awaitable[wire.Answer | None]:
-        match message:
-            case wire.Keep(requests):
-                return self._keep(requests)
-            case wire.Accept(gap):
-                return self._accept(gap)
-            case _:
-                return self._search(link, message)
 
     async def _keep(self, requests: int) -> None:
         await self._call(partial(self._ledger.keep, requests))
