@@ -72,7 +72,9 @@ def test_with_two_rings_no_request_fails_in_an_upgrade_with_deaths_and_a_way_bac
     cluster.command = THIS.command
     command = run.upgrade(THIS)
     read_until(command, f"healthy on {THIS.version}: gateway gw1")
+    run.held.add("ctl")  # Or `kill` might wait for its successor to die.
     cluster.kill("ctl")
+    run.held.clear()
     read_until(command, "installing agents h3, h4")
     command.kill()
     finish(run.upgrade(THIS))
