@@ -21,9 +21,9 @@ def keep_most_copies_off(cluster, *victims):
     The loader replaces a holder that is paused, and does not choose it again when it wakes.
     """
     holders(cluster)
-    before = cluster.problems()
+    before = set(cluster.problems())  # Some of these, such as `requests_refused`, may pass.
     with ExitStack() as pauses:
         while len(held := sorted(set(holders(cluster)) & set(victims))) > 1:
             pauses.enter_context(cluster.paused(held[-1]))
             wait_for(lambda: held[-1] not in holders(cluster), "another holder")
-    wait_for(lambda: cluster.all_joined() and cluster.problems() == before, "the nodes to be back")
+    wait_for(lambda: cluster.all_joined() and before >= set(cluster.problems()), "the nodes")
