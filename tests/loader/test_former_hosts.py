@@ -177,3 +177,13 @@ def test_a_replaced_host_is_no_standby_for_standing_in_elsewhere():
     lose(world, "h4", 20)
     assert list(world["h2"].running().values()) == ["z"]
     assert world.core.state.live[1].rings["east"].ring.standby == ()
+
+
+def test_nor_for_standing_in_within_another_generation_of_its_ring():
+    world = World("h1 h2 h3")
+    world.load(plan("a", {"east": "h1 h2"}, "h2"))
+    world.load(plan("b", {"east": "h1 h2"}), share=0.5)
+    assert world.ask(op.Replace("h2", "h3")) == op.Done()
+    lose(world, "h1", 20)
+    assert set(world["h2"].running().values()) == {"a"}
+    assert world.core.state.live[2].rings["east"].ring.standby == ()

@@ -66,6 +66,8 @@ class LiveRing(Struct):
     """Names that have passed from a machine which knew this ring, and may still be running."""
     first_hosts: tuple[str, ...] = ()
     """The host of each stage before any move."""
+    dismissed: frozenset[str] = frozenset()
+    """Hosts that an operator has moved its stages off. Only a plan can make them its standbys."""
     move: MoveBegan | None = None
     called_off: str = ""
     """Why the last move was called off."""

@@ -71,7 +71,8 @@ class Spares:
     def _is_free_for(self, ring: LiveRing, host: str) -> bool:
         """One that has come back may stand in within one generation of a ring, and not yet all."""
         namesakes = (each for each in self._state.rings(ring.lineage) if each.name == ring.name)
-        return host in self._state.given_up or any(host in each.hosts for each in namesakes)
+        stands_in = host not in ring.dismissed and any(host in each.hosts for each in namesakes)
+        return host in self._state.given_up or stands_in
 
 
 def _written_rings(target: Target) -> Iterator[Ring]:

@@ -471,6 +471,9 @@ class State(Struct):
             if move and move.automatic and move.hosts == hosts:
                 self.given_up[old] = move.reason
                 self.recovered -= {old}
+        ring.dismissed = ring.dismissed.union(left if move and not move.automatic else ()) - {
+            *hosts
+        }
         self._note_in_use(hosts)
         # A placement that this journal has missed may have had none of these hosts.
         stayed = set(ring.hosts) if placement == ring.id.placement + 1 else set()

@@ -19,7 +19,7 @@ from ringserve.system.files import sync_folder, write_durably
 
 FORMAT = 7
 """A payload's first byte. See `migrate.journal` for earlier formats."""
-SNAPSHOT_FORMAT = 19
+SNAPSHOT_FORMAT = 20
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 SNAPSHOT, PENDING = "journal.snapshot", "pending.json"
 BACKUP = "backup.json"
