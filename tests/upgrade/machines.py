@@ -20,8 +20,6 @@ from itertools import pairwise
 from pathlib import Path
 from random import Random
 
-import pytest
-
 from ringserve import __version__
 from ringserve.backends.features import RULES
 from ringserve.deploy.install import STEADY_S
@@ -71,8 +69,6 @@ def relabelled(rules=RULES):
 
 def last_release():
     """Build it from the repository's history, once for each environment."""
-    if not LAST.exists():
-        pytest.skip("no release has been recorded")
     last = json.loads(LAST.read_text())
     folder = Path(sys.prefix, "releases", last["commit"])
     folder.mkdir(parents=True, exist_ok=True)

@@ -6,16 +6,17 @@ from typing import Literal
 import pytest
 from msgspec import defstruct
 
+from ringserve import __version__
 from ringserve.host.keeper.handover import MEMORY_FORMAT
 from tests.upgrade.schema import LAST, breaches, kept_bytes, schema
 
 
-@pytest.mark.skipif(not LAST.exists(), reason="no release has been recorded")
 def test_since_the_last_release_only_optional_fields_and_messages_were_added():
-    assert breaches(json.loads(LAST.read_text()), schema()) == []
+    last = json.loads(LAST.read_text())
+    assert last["version"] != __version__, "raise the version after a release"
+    assert breaches(last, schema()) == []
 
 
-@pytest.mark.skipif(not LAST.exists(), reason="no release has been recorded")
 def test_kept_memory_has_the_last_release_s_bytes_or_a_new_format():
     last = json.loads(LAST.read_text())
     assert last["memory"][0] != MEMORY_FORMAT or kept_bytes() == last["kept"]
