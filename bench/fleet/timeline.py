@@ -15,7 +15,7 @@ from statistics import mean
 
 import numpy as np
 
-from bench.fleet.cpu import read_lines
+from bench.fleet.cpu import describe, read_lines
 from bench.fleet.layout import Layout
 from bench.fleet.records import Sent, unpack, unpack_table
 from ringserve.gateway.explain.account import PHASES
@@ -29,7 +29,7 @@ LOGGED = {
     "fetch": "its share of the model is in",
     "placed": "starting a stage",
     "start": "a stage is ready",
-    "trial": r"rings? .* now serving",
+    "serving": r"rings? .* now serving",
     "retire": "a stage ended: it was stopped",
 }
 """The line that ends each phase on a node. Only `retire` is of the old generation."""
@@ -77,26 +77,36 @@ class Run:
                     and scene["start"] < at < scene["end"]
                     and re.match(text, line["message"])
                 ):
-                    who = line["message"] if phase == "trial" else line["node"]
+                    who = line["message"] if phase == "serving" else line["node"]
                     ends[phase][who] = at
         for host, machine in self.hosts.items():
             samples = self.during(machine, scene["start"], ends["placed"].get(host, 0))
             if reading := [each["at"] for each in samples if each["processes"].get("reader")]:
                 ends["stage"][host[:-2]] = reading[-1]
+        for status in self.statuses:
+            for ring in status.get("rings", ()):
+                is_new = (ring["generation"], ring["state"]) == (new, "placing")
+                if is_new and ring["running"] + ring["waiting"]:
+                    ends["trial"][ring["ring"]] = status["asked_at"] + status["took_s"]
         for each in (r for r in self.requests if r.tokens and r.ring and r.end > scene["start"]):
             if each.generation == new:
                 ends["switch"][each.ring] = min(each.first, ends["switch"].get(each.ring, np.inf))
             elif each.generation == new - 1:
                 ends["drain"][each.ring] = max(each.last, ends["drain"].get(each.ring, 0))
-        return ends
+        return {phase: own for phase, own in ends.items() if own}
 
     def show_phases(self, scene: dict) -> Iterator[str]:
-        start = scene["start"]
+        """With what the rings' machines did from the last phase's 90% to this one's."""
+        start = since = scene["start"]
         for phase, ends in sorted(self.phases(scene).items(), key=lambda e: max(e[1].values())):
             half, most, last = np.percentile(list(ends.values()), (50, 90, 100)) - start
             lasts = sorted(ends, key=ends.get)[-3:]
             who = ", ".join(f"{n[:20]} {self.stolen(n, start, ends[n]):.0%}" for n in lasts)
             yield f"{phase}: {half:.1f}, {most:.1f}, {last:.1f} s of {len(ends)}; last: {who}"
+            spans = (self.during(each, since, start + most) for each in self.layout.rings)
+            if start + most > since + 2 and (machines := list(filter(None, spans))):
+                yield f"  {describe(machines)}"
+            since = max(since, start + most)
 
     def show_requests(self, scored: list[Sent]) -> Iterator[str]:
         """Slow requests are those with the latest first token, or the longest mean gap."""
@@ -156,8 +166,8 @@ def main() -> None:
             end += AFTER_RELOAD_S
         if scene["kind"] != "first":
             due = (r for r in run.requests if start <= r.due < end and not r.abandoned)
-            scored = list(map(score.as_if_ended, due))
-            lines += [*run.show_requests(scored), *run.show_rings(scored, start, end)]
+            if scored := list(map(score.as_if_ended, due)):
+                lines += [*run.show_requests(scored), *run.show_rings(scored, start, end)]
         print(*(f"  {line}" for line in lines), sep="\n")
 
 
