@@ -58,6 +58,8 @@ class ResumingClient:
 
         def sift(data: bytes) -> bytes:
             nonlocal read_at
+            if call.ended.done():  # Nothing records these events, so the next try must repeat them.
+                return b""
             read_at = now()
             ring = attempts.last_event_id.split(".")[2:3]
             events = attempts.whole_events(data)
