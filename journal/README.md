@@ -208,6 +208,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The cost of the bug fixes since 0.8.0](measurements/cost-of-the-bug-fixes.md) | 2027-01-09 |  |
 | [What the log and the records in memory cost](measurements/cost-of-the-one-log.md) | 2027-01-10 |  |
 | [One ring under the self-clocked head](measurements/ring-0.12.0.md) | 2027-01-10 |  |
+| [Where the time goes in a cell](measurements/where-the-time-goes-cell.md) | 2027-01-10 |  |
 
 ## Reviews
 

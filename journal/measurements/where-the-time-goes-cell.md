@@ -10,13 +10,14 @@ So rented machines were to answer these:
 3. What breaks first as the load rises past capacity, with clients that retry?
 4. Does the self-clocked head leave enough slack on a starved machine, and on a ring whose rows cross machines?
 
-**Every target was missed.** The median ring's machine had 9 to 14% of its CPU time stolen, so the good shares say more about the machines than
-about the product. But the runs found three faults that no smaller test had shown, and those are fixed. No answer or bill was wrong, and no stream was lost.
+**Every target was missed.** In the main scenes the median ring's machine had 9 to 12% of its CPU time stolen, so the good shares say more about the machines than
+about the product. But the runs found three faults that no smaller test had shown, and those are fixed. No checked answer was wrong, and no stream was lost.
+One bill in three million differed from its client's record, which we traced to [the benchmark's client](#one-bill-differed).
 
 ## Method
 
 The cell had its full size: 84 rings, 1,008 stages, 96 gateways, and three loaders on etcd, with `device_gb = 73` and no standbys. It took 168 virtual machines with
-1,018 cores, and 733 core-hours. Eighty rings each had one machine of 8 cores. Three had two machines each, and one had six. Traffic between machines went through
+1,018 cores, and 734 core-hours. Eighty rings each had one machine of 8 cores. Three had two machines each, and one had six. Traffic between machines went through
 tunnels that use their own cores. Every host fetched its layers, at 3 MB a layer. [bench/fleet](../../bench/fleet/README.md) has the scripts.
 
 One run was planned. Its reload failed and its service decayed, so we cut it short, and ran again on the same machines:
@@ -51,7 +52,7 @@ Each cell gives when half, 90% and the last had finished, in seconds from the co
 | Fetch | 504 hosts | 8.7, 9.3, 9.5 | 11.4, 12.9, 13.5 | 22, 32, **37** | They waited for others, at the end of a chain of 84. The third load met [the second fault](#2-bad-news-held-up-the-weights) |
 | Stage | 84 rings | None | 20.7, 22.5, 23.0 | 37, 43, 47 | They had fetched last. Each reads for `load_s` |
 | Start | 504 hosts | 20.0, 20.1, 20.2 | 25.8, 26.3, 27.2 | 49.0, 49.8, 51.9 | Busy rings with little stolen, which presumably had most memory to free. All begin together, once the last has staged |
-| Trial | 84 rings | 22.3 to 22.7 | Under 32, under 32, **39** | Under 54, 57, 57 | More work: the last two had about 800 streams and a queue. All 84 wait for the last |
+| Trial | 84 rings | 22.3 to 22.7 | Under 32, under 32, **39** | Under 54, under 57, 57 | More work: the last two had about 800 streams and a queue. All 84 wait for the last |
 | Switch | 84 rings | No traffic | 42.0, 43.4, 47.4 | 59, 62, 67 | Slower machines, with 23 to 29% stolen in the reload, which routing avoids |
 | Drain | 84 rings | None | 281, 312, **355** | 304, 339, **426** | Slower machines, with 27 to 55% stolen. The last answer had 800 tokens at 279 ms, and was admitted at 130 s |
 | Retire | 504 hosts | None | 282, 313, 357 | Done at 430 | Each follows its own drain by about a second |
@@ -88,7 +89,7 @@ The devices are what is full. Routing moves work off starved machines until the 
 | On two machines, 16 to 18% | 3 | 1,310 to 2,340 | 48 to 69% | 186 to 191, 197 to 253 | 53, 92 and 93% | 13, 73 and 69% |
 | On six machines, 17% | 1 | 1,710 | 64% | 190, 200 | 94.0% | 74.0% |
 
-The rings that span machines are limited by their tunnels, which carried about 90 MB/s, of a ring's 200. With the half share that routing gave them, three of four did well.
+The rings that span machines are limited by their tunnels. The median machine sent 85 MB/s, where a full ring needs 200. With half a share of the traffic, three of four did well when steady.
 Theft came in spells of 10 to 60 s, at 30 to 60%, and moved between machines. **Requests whose own ring lost under 2% while they ran were 98.6% good.**
 That was 97% at 2 to 5%, 92% at 5 to 10%, and 57% at 20 to 30%.
 
@@ -124,14 +125,20 @@ judged late, and so put behind the others.
 - **The clients' own pauses** of up to 3 s cost the reload about 1.5 points. In the overloads they ran late in 1 to 10% of their seconds, so those figures are too low.
 - **A new leader took over within 4 s,** and the load completed. Streams that lost ring and gateway paused for a median of 14.7 s, and 38 s at most.
 - **Of 4,964 streams on the lost rings, 421 paused for over 30 s, and 120 for over 60.** Nearly all were of the draining generation. We did not find what held their replays.
-- **In an overload the heads' doors fail first.** At 500,000, about 40% of the admitted requests had a late first token, on sound rings too. At 672,000 all 96 gateways were full as well.
+- **In an overload the heads' doors fail first.** At 500,000, 42% of the admitted requests had a late first token, and a third on sound rings. At 672,000 all 96 gateways were full as well.
 - A usage report took 2.6 s. Listing all 1.8 million bills took 139 s.
+
+### One bill differed
+
+In run 2's worst overload, a client recorded 111 tokens of an answer that was billed, and asked for, as 114. It had given up on a silent gateway, and three
+tokens then arrived before the connection closed. The benchmark's client noted their event id, but not the tokens, and so resumed after them. The record
+fits that, and a test now reproduces it. The record also kept a refusal's status, so that answer's text was not checked. The shipped transport notes an id only as it passes the event on.
 
 ## The three faults
 
 ### 1. A reload failed under load
 
-In run 1 the load gave up after 80 s of trials. Six rings had run none or few of their 96 trial chats, and one such ring holds back all 84.
+In run 1 the load gave up after 80 s of trials. Ten seconds before that, six rings still had 57 or all 96 of their trial chats waiting, and one such ring holds back all 84.
 A new generation starts with no cache, so its first prompts are marked as lacking room. The scheduler passed over such prompts when it chose a generation, and
 only the chosen generation looked at its marks again. So while the old one had a queue, they waited for ever, beside the room that had long since come.
 Clients' prompts could starve in the same way. Now a mark is believed for 0.1 s (`cfae501e`).
@@ -146,7 +153,7 @@ Light rings could not have found this, since they have no limit on a device's me
 
 ### 2. Bad news held up the weights
 
-In two of three loads under traffic, a chain's first host asked for the weights a second before the loader had named their holder. It told the next host that it had failed,
+In two of three loads under traffic, a chain's first host failed briefly. In the case that we traced, it knew of no holder of the weights yet. It told the next host that it had failed,
 which failed and told the next. That news took 0.55 s a host on starved machines, and no bytes could pass it. So fetching took 45 and 37 s, in place of 13.5.
 Now a host keeps its own failure to itself for 3 s. The fix came after both runs. On a loopback chain of 24 hosts, with the holder named 1.5 s late, three alternating pairs gave:
 
@@ -160,14 +167,14 @@ Now a host keeps its own failure to itself for 3 s. The fix came after both runs
 Run 1 slid from 87% good to 45% in nine minutes, with steady load and steady theft. By then 31 rings held 1,700 to 2,500 streams each, at gaps of 500 to 1,900 ms.
 Some had only 1% stolen, and a gap that stayed within 1% of one value. That fits a learnt handover of about 15 ms a stage, which makes a head give up the plan's target for
 a looser one. The handover was learnt only from stalled steps, and so never fell. We inferred this, and a model ring did not show it.
-`f2281621` changed that learning, among other things. Run 2 did not slide in 20 minutes.
+`f2281621` changed that learning, among other things. Run 2 had no such rings in its 20 minutes.
 
 We first suspected the fivefold stretch of an overloaded ring. But that would have given gaps near 950 ms, which vary with the streams.
 
 ## What stands in the way
 
 1. **Streams have no lead.** On sound rings nine in ten answers had a mean gap over 188 ms. The median miss was 213 ms over 169 tokens, so 2 s behind, and it never caught up.
-   Three quarters of the steady misses are of this kind.
+   Four fifths of the steady misses are of this kind.
 2. **An overloaded head admits prompts that will be late.** That is most of what the reload lost beyond the steady misses, and most of the overload's.
 3. **Routing has little left to gain.** Only 4.5% of requests went to a ring that had lost over 30% in the 8 s before. Half of those were later turns, which stay with their cache
    while no other ring has room. Moving them all would gain under one point.
