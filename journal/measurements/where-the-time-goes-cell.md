@@ -181,4 +181,5 @@ We first suspected the fivefold stretch of an overloaded ring. But that would ha
 4. **Moving streams off a ring in a spell would not pay at this load,** by arithmetic. A move reads about 900 rows, as much as two new requests, and saves at most one.
 5. **The drain lasts as long as the slowest machine's longest answer.** A stream can move only within its generation, whose other rings have retired by then.
 
-The targets still need a run on quiet machines.
+[The run of 0.8.0](the-fleet-on-many-machines.md) was 92.5% good through a reload with 3.5% stolen, and 38% with 6%. So these figures neither show nor rule out
+that the product has got worse. The targets still need a run on quiet machines.
