@@ -12,6 +12,7 @@ import sys
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import psutil
 
@@ -38,8 +39,10 @@ def threads(bench):
             kind = kind_of(process)
             for each in process.threads() if kind else ():
                 name = "receiver" if kind == "agent" and each.id != process.pid else kind
+                if Path(f"/proc/{each.id}/comm").read_text() == "row sender\n":
+                    name = "sender"
                 found[name, each.id] = each.user_time + each.system_time
-        except psutil.Error:
+        except (OSError, psutil.Error):
             pass
     return found
 
