@@ -6,7 +6,6 @@ import socket
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from unittest.mock import Mock
 
 import msgspec
@@ -190,28 +189,6 @@ def tcp_pairs():
     yield tuple(near), tuple(far)
     for sock in near + far:
         sock.close()
-
-
-@pytest.mark.parametrize("forges", [False, True], ids=["honest", "forged receipts"])
-@pytest.mark.parametrize("seed", range(SEEDS // 200))
-def test_a_lent_record_arrives_as_it_was_written_or_not_at_all(tcp_pairs, seed, forges):
-    """One kernel hands the writer's own pages to the reader, however late that reads them."""
-
-    def cross(count):
-        bodies = [draw.randbytes(draw.choice([100, 32_767, 32_768, 40_000])) for _ in range(count)]
-        for body in bodies:
-            writer.write((LAST_ROWS, False, 1, body))
-        for body in bodies:
-            assert reader.read(lambda *_: memoryview(bytearray(40_000)), None, None)[3] == body
-
-    (near, far), draw = tcp_pairs, random.Random(seed)
-    writer, reader = Writer(near, encrypting(SECRET)), Reader(far, decrypting(SECRET), 1)
-    for _ in range(8):
-        cross(draw.randint(1, 80))
-    if forges:
-        far[0].sendall(draw.randbytes(1000))
-        with suppress(OSError):
-            cross(80)
 
 
 def test_the_largest_records_cross_between_two_threads(tcp_pairs):

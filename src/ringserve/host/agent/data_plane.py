@@ -234,7 +234,7 @@ class DataPlane:
     async def _send_rows(self, link: Link, linked: Callable[[], None]) -> None:
         host = link.peer.name
         joined = await joining.join(link, self._addresses.get(self._identity.name, ""))
-        endings = select.epoll()  # The sockets are readable at every receipt.
+        endings = select.epoll()  # The loop would make a socket that it watched non-blocking.
         try:
             self._loop.add_reader(endings.fileno(), link.abort)
             for sock in joined.sockets:

@@ -2,24 +2,18 @@
  *
  * A sender's thread runs no Python from its start to its end. A receiver's asks Python only where a
  * batch is to go, and tells it when that has arrived.
- *
- * A large encrypted record is lent to the kernel, which then need not clear pages and copy it. The
- * kernel may refer to those pages until the record has been read, if the reader shares that kernel.
- * So the reader sends receipts, and a record is lent only from a slot whose last one has a receipt.
- * Any other is copied. A forged receipt can only spoil a record, which then fails its tag.
  */
 
 #include "native.h"
 
 #include <endian.h>
 #include <errno.h>
-#include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
-#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include "cipher.h"
@@ -31,14 +25,6 @@
 #define MIN_WINDOW_BYTES (256 << 10)
 #define PACKET_BYTES (64 << 10)
 #define MAX_SOCKETS 16
-#define LARGE_BYTES (32 << 10)
-/* A slot has a line for the prefix, the body, and a line for the tag. */
-#define SLOT_BYTES (MAX_RECORD_BYTES + 2 * LINE_BYTES)
-#define HUGE_PAGE_BYTES (2 << 20)
-#define LENT_BYTES (3 * HUGE_PAGE_BYTES)
-#define SLOTS (LENT_BYTES / SLOT_BYTES)
-/* A receipt is one byte on the first socket, and stands for so many large records. */
-#define RECEIPT_RECORDS 8
 /* The longest sleep between two readings of the backlog. */
 #define POLL_S 0.005
 
@@ -48,7 +34,6 @@ typedef struct {
     int sockets[MAX_SOCKETS], count, turn;
     Cipher cipher;
     char *sealed; /* Room for one encrypted body. */
-    long long large_records;
 } End;
 
 static void end_dealloc(End *end) {
@@ -112,88 +97,30 @@ typedef struct {
     long long written;
     long long backlog; /* At most this many written bytes are unacknowledged. */
     long long unread;  /* Bytes written since the last reading of the backlog. */
-    char *lent; /* The slots, or NULL if this writer cannot lend. */
-    int pipe[2];
-    long long receipts;
 } Writer;
-
-static void stop_lending(Writer *self) {
-    if (!self->lent) return;
-    munmap(self->lent, LENT_BYTES);
-    close(self->pipe[0]);
-    close(self->pipe[1]);
-    self->lent = NULL;
-}
-
-static void writer_dealloc(Writer *self) {
-    stop_lending(self);
-    end_dealloc(&self->end);
-}
-
-static void start_lending(Writer *self) {
-    if (pipe2(self->pipe, O_CLOEXEC)) return;
-    self->lent = mmap(NULL, LENT_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    madvise(self->lent, LENT_BYTES, MADV_HUGEPAGE);
-    fcntl(self->pipe[1], F_SETPIPE_SZ, 2 * MAX_RECORD_BYTES);
-    if (self->lent == MAP_FAILED) stop_lending(self);
-}
-
-/* Where the next record's body is to be encrypted. */
-static char *place_for(Writer *self, size_t size) {
-    End *end = &self->end;
-    if (size < LARGE_BYTES) return end->sealed;
-    long long number = end->large_records++;
-    if (number >= self->receipts * RECEIPT_RECORDS + SLOTS) {
-        char receipts[256];
-        ssize_t count = recv(end->sockets[0], receipts, sizeof receipts, MSG_DONTWAIT);
-        self->receipts += Py_MAX(count, 0);
-    }
-    if (!self->lent || number >= self->receipts * RECEIPT_RECORDS + SLOTS) return end->sealed;
-    return self->lent + number % SLOTS * SLOT_BYTES + LINE_BYTES;
-}
-
-/* What a sandbox will not let it lend, it copies. */
-static int lend(Writer *self, char *from, size_t size) {
-    int sock = self->end.sockets[self->end.turn];
-    for (ssize_t piped; size; from += piped, size -= piped) {
-        if ((piped = vmsplice(self->pipe[1], &(struct iovec){from, size}, 1, 0)) < 0) break;
-        for (ssize_t left = piped, moved; left; left -= Py_MAX(moved, 0)) {
-            moved = splice(self->pipe[0], NULL, sock, NULL, left, 0);
-            if (!moved || (moved < 0 && errno != EINTR)) return moved ? errno : CLOSED;
-        }
-    }
-    return move_all(&self->end, &(struct iovec){from, size}, 1, 1);
-}
 
 static PyObject *writer_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     PyObject *sockets, *cipher;
     if (!PyArg_ParseTuple(args, "O!O", &PyTuple_Type, &sockets, &cipher)) return NULL;
-    Writer *self = (Writer *)end_new(type, sockets, cipher);
-    if (self && self->end.cipher.begin) start_lending(self);
-    return (PyObject *)self;
+    return (PyObject *)end_new(type, sockets, cipher);
 }
 
 static int send_record(Writer *self, Prefix prefix, const char *body, size_t size) {
     End *end = &self->end;
     prefix.size = htole32(size);
-    int is_lent = 0;
-    if (end->cipher.begin) {
-        char *sealed = place_for(self, size);
-        is_lent = sealed != end->sealed;
-        if (encrypt_record(&end->cipher, &prefix, sizeof prefix, sealed, body, size, is_lent))
-            return EIO;
-        body = sealed;
-        size += TAG_BYTES;
-    }
     struct iovec parts[] = {{&prefix, sizeof prefix}, {(char *)body, size}};
-    size += sizeof prefix;
-    int error = is_lent ? lend(self, memcpy((char *)body - sizeof prefix, &prefix, sizeof prefix), size)
-                        : move_all(end, parts, 2, 1);
-    end->turn = (end->turn + 1) % end->count;
-    check_time_slice();
+    if (end->cipher.begin) {
+        if (apply_cipher(&end->cipher, parts[0], end->sealed, body, size, body, end->sealed + size))
+            return EIO;
+        parts[1] = (struct iovec){end->sealed, size + TAG_BYTES};
+    }
+    size = sizeof prefix + parts[1].iov_len;
     self->written += size;
     self->backlog += size;
     self->unread += size;
+    int error = move_all(end, parts, 2, 1);
+    end->turn = (end->turn + 1) % end->count;
+    check_time_slice();
     return error;
 }
 
@@ -349,10 +276,7 @@ static int receive_prefix(Reader *self) {
     if (!end->cipher.begin) return 0;
     if (size > PACKET_BYTES) await_bytes(end->sockets[end->turn], size + TAG_BYTES);
     /* An encrypted body needs no destination yet, and so no turn at the interpreter. */
-    error = move_all(end, &(struct iovec){end->sealed, size + TAG_BYTES}, 1, 0);
-    if (!error && size >= LARGE_BYTES && ++end->large_records % RECEIPT_RECORDS == 0)
-        send(end->sockets[0], "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
-    return error;
+    return move_all(end, &(struct iovec){end->sealed, size + TAG_BYTES}, 1, 0);
 }
 
 static int take_body(Reader *self, char *into, size_t room) {
@@ -362,7 +286,8 @@ static int take_body(Reader *self, char *into, size_t room) {
     if (size > room) return EMSGSIZE;
     if (!end->cipher.begin)
         error = move_all(end, &(struct iovec){into, size}, 1, 0);
-    else if (decrypt_record(&end->cipher, &self->prefix, sizeof(Prefix), into, end->sealed, size))
+    else if (apply_cipher(&end->cipher, (struct iovec){&self->prefix, sizeof(Prefix)}, into,
+                          end->sealed, size, into, end->sealed + size))
         return CHANGED;
     end->turn = (end->turn + 1) % end->count;
     self->has_prefix = 0;
@@ -445,7 +370,7 @@ PyMODINIT_FUNC PyInit__pump(void) {
     if (!module || CONSTANT(MAX_RECORD_BYTES) || CONSTANT(MIN_WINDOW_BYTES) ||
         CONSTANT(MAX_SOCKETS) || CONSTANT(HEADER) || CONSTANT(ROWS) || CONSTANT(LAST_ROWS) ||
         CONSTANT(ABORT) || CONSTANT(PADDING) ||
-        add_type(module, "_pump.Writer", sizeof(Writer), writer_new, writer_dealloc,
+        add_type(module, "_pump.Writer", sizeof(Writer), writer_new, end_dealloc,
                  writer_methods) ||
         add_type(module, "_pump.Reader", sizeof(Reader), reader_new, end_dealloc, reader_methods) ||
         add_type(module, "_pump.Outbox", sizeof(Outbox), outbox_new, outbox_dealloc,

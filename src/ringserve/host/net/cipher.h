@@ -1,12 +1,8 @@
 /* Passes a record through libaegis, with no need of the interpreter. cipher.py has the rules.
  *
- * Another core wrote the rows last, and another will read the result. Waiting for that memory takes
- * three times as long as the cipher, so the cipher runs a piece at a time while later ones arrive.
+ * Another core had the rows' memory last. Waiting for it takes longer than the cipher does, so the
+ * cipher runs a piece at a time while later pieces arrive.
  */
-
-#ifdef __x86_64__
-#include <emmintrin.h>
-#endif
 
 #define LINE_BYTES 64
 #define KEY_BYTES 32
@@ -39,51 +35,18 @@ static int to_cipher(PyObject *object, Cipher *cipher) {
     return 1;
 }
 
-static void begin_record(Cipher *cipher, char *state, const void *prefix, size_t size) {
-    uint64_t nonce[KEY_BYTES / 8] = {htole64(cipher->records++)};
-    cipher->begin(state, prefix, size, nonce, cipher->key);
-}
-
-static void fetch_ahead(const char *piece) {
-    for (uintptr_t line = 0; line < PIECE_BYTES; line += LINE_BYTES)
-        __builtin_prefetch((void *)((uintptr_t)piece + AHEAD_BYTES + line), 0, 2);
-}
-
-/* Writes whole lines without reading them first, and so up to 15 bytes more than `size`. */
-static void store_past_cache(char *into, const char *from, size_t size) {
-#ifdef __x86_64__
-    for (size_t at = 0; at < size; at += 16)
-        _mm_stream_si128((void *)(into + at), _mm_load_si128((void *)(from + at)));
-#else
-    memcpy(into, from, size);
-#endif
-}
-
-/* `into` begins a line, and gets the tag too. `is_lent` says that this core will not read it. */
-static int encrypt_record(Cipher *cipher, const void *prefix, size_t prefix_bytes, char *into,
-                          const char *from, size_t size, int is_lent) {
-    _Alignas(LINE_BYTES) char state[STATE_BYTES], piece[PIECE_BYTES] = {0};
-    int failed = 0;
-    begin_record(cipher, state, prefix, prefix_bytes);
-    for (size_t at = 0; at < size; at += PIECE_BYTES) {
-        size_t bytes = Py_MIN(size - at, PIECE_BYTES);
-        fetch_ahead(from + at);
-        failed |= cipher->update(state, is_lent ? piece : into + at, from + at, bytes);
-        if (is_lent) store_past_cache(into + at, piece, bytes);
-    }
-    __sync_synchronize();
-    return failed | cipher->finish(state, into + size, TAG_BYTES);
-}
-
-/* The tag follows `from`. Unless this returns 0, nobody may use what it wrote. */
-static int decrypt_record(Cipher *cipher, const void *prefix, size_t prefix_bytes, char *into,
-                          char *from, size_t size) {
+/* `rows` is `into` or `from`. Encrypting writes the tag, and decrypting checks it. Unless this
+ * returns 0, nobody may use what it wrote. */
+static int apply_cipher(Cipher *cipher, struct iovec prefix, char *into, const char *from,
+                        size_t size, const char *rows, char *tag) {
     _Alignas(LINE_BYTES) char state[STATE_BYTES];
+    uint64_t nonce[KEY_BYTES / 8] = {htole64(cipher->records++)};
     int failed = 0;
-    begin_record(cipher, state, prefix, prefix_bytes);
+    cipher->begin(state, prefix.iov_base, prefix.iov_len, nonce, cipher->key);
     for (size_t at = 0; at < size; at += PIECE_BYTES) {
-        fetch_ahead(into + at);
+        for (size_t line = at; line < at + PIECE_BYTES; line += LINE_BYTES)
+            __builtin_prefetch((void *)((uintptr_t)rows + AHEAD_BYTES + line), 0, 2);
         failed |= cipher->update(state, into + at, from + at, Py_MIN(size - at, PIECE_BYTES));
     }
-    return failed | cipher->finish(state, from + size, TAG_BYTES);
+    return failed | cipher->finish(state, tag, TAG_BYTES);
 }

@@ -5,7 +5,7 @@
   networks limit what one connection may carry. On one machine they cross a Unix socket as they are.
 - An idle link carries padding, so that its receiver can tell it from a stuck one. While rows are
   about, it does so often enough for the receiver to see each wait for a lost packet.
-- Only receipts come back. Neither end holds a key for the other direction.
+- Nothing comes back. Neither end holds a key for the other direction.
 - `stop` shuts the sockets before it returns. So a buffer that is reused afterwards cannot reach the
   other end, even if a thread was still reading it.
 """
