@@ -135,6 +135,24 @@ def test_the_loss_of_any_one_socket_ends_an_idle_link_and_it_is_dialled_again(co
     assert (hop.rows(hop.next()) == ord("r")).all()
 
 
+def test_a_link_that_is_reset_while_its_sockets_join_is_dialled_again(connect, monkeypatch):
+    async def noting(dialled, *arguments):
+        links.append(dialled)
+        return await join(dialled, *arguments)
+
+    async def resetting(family, target, **how):
+        if how.get("for_rows") and len(links) == 1:
+            links[0].abort()
+        return await open_socket(family, target, **how)
+
+    links, join, open_socket = [], joining.join, tcp.open_socket
+    monkeypatch.setattr(joining, "join", noting)
+    monkeypatch.setattr(tcp, "open_socket", resetting)
+    hop = connect(bytes)
+    hop.send(20)
+    assert (hop.rows(hop.next()) == ord("r")).all() and len(links) == 2
+
+
 def test_a_sender_that_is_blocked_sees_its_link_end_and_gives_its_buffers_back(connect):
     flowing = threading.Event()
     flowing.set()

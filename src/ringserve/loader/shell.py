@@ -407,7 +407,7 @@ class LoaderNode:
 def _source(link: Link) -> str:
     try:
         return str(link.socket.getpeername()[0])
-    except (OSError, AttributeError) as error:  # A transport that has closed has no socket.
+    except OSError as error:
         raise LinkError("the link has closed") from error
 
 

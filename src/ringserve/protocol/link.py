@@ -124,7 +124,9 @@ class Link:
     @property
     def socket(self) -> socket.socket:
         """The newest connection's, to be looked at and not used."""
-        sock: socket.socket = self._writer.get_extra_info("socket")
+        sock: socket.socket | None = self._writer.get_extra_info("socket")
+        if sock is None:
+            raise ConnectionError("the link has closed")
         return sock
 
     @property
@@ -134,7 +136,7 @@ class Link:
     @property
     def silent_s(self) -> float:
         """By the kernel's count, so neither a long message nor this process's pause is silence."""
-        with suppress(OSError, AttributeError):  # Its end may not have been reported yet.
+        with suppress(OSError):  # Its end may not have been reported yet.
             return 0 if self.has_ended else tcp.silent_s(self.socket)
         return 0
 
