@@ -55,13 +55,14 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The agent as supervisors, memberships, pipelines and device slots](decisions/agent-structure.md) | 2027-01-06 | `host` | In part: Stages outlive their agent: see [keeper](decisions/keeper.md) |
 | [A broken link loses only the batches in flight](decisions/rewinds.md) | 2027-01-06 | `head` | In part: [The survey](decisions/survey.md) replaced the fingerprint of the cache, and a stage keeps its cache |
 | [Epochs and leases](decisions/epochs-and-leases.md) | 2027-01-05 | `host` | In part: A broken link no longer loses the cache: see [rewinds](decisions/rewinds.md) |
-| [One link for each pair of hosts, with decode first](decisions/links.md) | 2027-01-06 | `host` | In part: [sick hosts](decisions/sick-hosts.md) replaced the sender's watchdog |
+| [One link for each pair of hosts, with decode first](decisions/links.md) | 2027-01-06 | `host` | In part: [sick hosts](decisions/sick-hosts.md) replaced the sender's watchdog, and [native links](decisions/native-links.md) its process and cipher |
 | [Quick hops](decisions/quick-hops.md) | 2027-01-08 | `host` | Stands |
 | [A native step](decisions/native-step.md) | 2027-01-08 | `host` | Stands |
 | [The control API](decisions/control-api.md) | 2027-01-10 | `client` | Stands |
 | [Deltas between checkpoints](decisions/deltas.md) | 2027-01-10 | `weights` | Stands |
 | [Quick reloads of a real model](decisions/quick-reloads.md) | 2027-01-10 | `weights` | Unfinished |
-| [A cheaper hop, and why it is not native](decisions/native-hop.md) | 2027-01-10 | `host` | Stands |
+| [A cheaper hop, and why it is not native](decisions/native-hop.md) | 2027-01-10 | `host` | In part: [native links](decisions/native-links.md) dropped its lending |
+| [Links with no interpreter](decisions/native-links.md) | 2027-01-10 | `host` | Stands |
 | [Checking memory in the pass that reads it](decisions/checks-in-the-pass.md) | 2027-01-08 | `host` | Stands |
 | [Sealed rows](decisions/sealed-rows.md) | 2027-01-05 | `host` | In part: [links](decisions/links.md) replaced its keys and framing |
 | [Coming back from a cut](decisions/network-cuts.md) | 2027-01-06 | `host` | Stands |

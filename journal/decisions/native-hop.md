@@ -1,5 +1,7 @@
 # A cheaper hop, and why it is not native
 
+[Links with no interpreter](native-links.md) goes on from here, and drops the lending of records.
+
 **The problem.** A row cost 375 to 450 µs of CPU time, and the aim was 0.6 of what `c4cf386d` takes in the same run.
 `saturate` was to reach 13,000 tokens/s. The plan was one native path for a whole hop, after a prototype
 (`experiments/hop_forward.c`) whose agents took 98 µs a row where ours took 232.

@@ -5,7 +5,8 @@ This replaces the sender's process and the cipher of [links](links.md), and goes
 **The problem.** A row was to take 0.6 of the CPU time of `c4cf386d`, and `saturate` was to reach 13,000 tokens/s.
 0.12.0 had 0.85 and about 11,600.
 
-@RESULT@
+**The result.** Both aims were missed. A row takes 0.71 to 0.74 of its former time, and `saturate` gives 11,100 to 11,900.
+The links are native, and a stage's step and a follower's decisions are still Python.
 
 Figures are µs a row over a whole ring of shaped hosts at 10 Gbit/s. "Loops" are 720 closed loops of chat's mix, at about 11,000 rows/s.
 `experiments/hop_cpu.py` takes them. No answer was wrong.
@@ -39,7 +40,32 @@ It ran at 3 GB/s in a ring, and at 10 in the cache.
 - **The cipher runs on 1 KiB at a time,** while memory 8 KiB ahead is fetched. A record still has one tag.
 - **A stage's layers** all share the fetching of the next row. Its delay, authors, seals and pauses are C passes.
 
-@RUNS@
+## What each part gained
+
+These are six runs on a 32-core AMD EPYC virtual machine, each of four clusters side by side on 8 cores. The runs marked A and B alternated.
+
+| Loops, µs a row | A | B | A | B | A | B |
+|---|---|---|---|---|---|---|
+| Stolen, % | 5 to 7 | 1.6 | 4 | 1.7 | 0.1 | 0.1 |
+| `c4cf386d` | 487 | 465 | 473 | 456 | 445 | 428 |
+| Before these changes | 414 | | 414 | | 375 | |
+| The stage's changes | 405 | 389 | 406 | 380 | 363 | 358 |
+| ... and the native link, lending its records | | 339 | | 330 | | 303 |
+| **... copying them** | 350 | 335 | 346 | 329 | 317 | 315 |
+| That over `c4cf386d` | 0.72 | 0.72 | 0.73 | 0.72 | 0.71 | 0.74 |
+
+In the last run the 315 are stages 112, senders 61, receivers 42, followers' loops 38, the gateway 29 and the head 28. The stage's changes were not
+timed apart in a ring. Alone, the new fetching took a row from 4.9 µs to 4.2 in each stage on the Xeon. The loops' tokens a second and gaps did not change.
+
+| `saturate`, in turn on all 32 cores, with at most 0.4% stolen | Tokens/s | µs a row | The busiest sender |
+|---|---|---|---|
+| `c4cf386d` | 9,832, 10,055, 10,515 | 270, 268, 257 | 80 to 84% |
+| Lending | 11,454, 11,651, 11,818 | 209, 205, 198 | 75 to 77% |
+| **Copying** | 11,140, 11,747, 11,913 | 212, 207, 207 | 75 to 83% |
+
+**Lending is gone,** with its receipts and 110 lines of C. The cipher now writes into a buffer that stays in the cache, which pays for most of
+the kernel's copy. That costs a sender up to 2 µs a row in `saturate`, and saves its receiver 1. `experiments/hop_lent_records.patch` brings it back,
+and is worth trying on a link faster than 10 Gbit/s. The profile above was taken with lending.
 
 ## The cipher
 
@@ -64,7 +90,28 @@ need anyway. Another binding, `aeg`, has wheels, but is a third party's. We take
 bounded, and a test compares our records with those of the public interface. AEGIS is not among the FIPS ciphers, which some operators
 require. It was not timed on a processor without VAES.
 
-@SAT@
+## What limits `saturate`
+
+The wire would carry 14,600 tokens/s. The links no longer limit it: `experiments/hop_sender_times.patch` shows each sender with an empty outbox
+for 13 to 23% of the time. No prompt queues either, since the median first token takes 130 ms. The 800 streams each wait for their own last token,
+so the rate is 800 over the gap. The gap is 67 to 73 ms, and 13,000 needs 61. The head's event loop is 77 to 81% busy, and every token waits for it.
+We did not trace how the gap divides between that loop, the microbatches' sizes, and waits behind prefill at stages of one layer, which cannot pause.
+
+One run each, with lending, changed nothing beyond the spread:
+
+| | Tokens/s |
+|---|---|
+| As built, with 1.7% stolen | 10,647 |
+| The head's window of prefill at 2.4 trips in place of 1.2 | 11,131 |
+| The link's window at 3 ms in place of 1; both | 11,268; 10,818 |
+| Both, copying; both, with stores through the cache | 11,211; 10,988 |
+| 4,096 rows in the outbox in place of 1,024; with both windows | 11,287; 11,298 |
+| ... and prefill steps of at most 6 or 40 fixed costs in place of 16 | 11,219; 11,149 |
+| ... with windows of 1.8 trips and 2 ms; of 4 trips and 6 ms | 11,321; 11,576 |
+
+**A lead for slow links.** At 2.5 Gbit/s on 8 busy cores, the sender always had prefill, and yet found the wire empty about 140 times a second.
+A window of 3 ms raised `saturate` there from 3,229 tokens/s to 3,474. But 2.5 ms raised the loops' p99 gap from 230 ms to 254.
+Each is one run on a loaded machine, so the window stays at 1 ms.
 
 ## What stands in the way
 
