@@ -1,4 +1,4 @@
-/* A host's ready flags, in memory that its agent and stages share. host/stage/flags.py has the rules. */
+/* The ready flags that an agent and its stages share. host/stage/flags.py has the rules. */
 
 #pragma once
 #include <limits.h>

@@ -61,8 +61,9 @@ static int succeeded(int error) {
     errno = error;
     if (error > 0) PyErr_SetFromErrno(PyExc_OSError);
     if (error < 0)
-        PyErr_SetString(PyExc_ConnectionError, error == CLOSED ? "the other end closed it"
-                                                               : "its bytes were changed on the way");
+        PyErr_SetString(PyExc_ConnectionError, error == CLOSED
+                                                   ? "the other end closed it"
+                                                   : "its bytes were changed on the way");
     return !error;
 }
 
@@ -162,7 +163,8 @@ static void read_backlog(Writer *self, int had_work) {
 
 /* How long to sleep before the next reading, while the wire carries the backlog away. */
 static double drain_s(Writer *self, Pace pace) {
-    return Py_MIN(Py_MAX(self->backlog - pace.window_bytes, pace.window_bytes / 2) / pace.rate, POLL_S);
+    double excess = Py_MAX(self->backlog - pace.window_bytes, pace.window_bytes / 2);
+    return Py_MIN(excess / pace.rate, POLL_S);
 }
 
 /* An idle link carries `bytes` every `idle_s`, or every `steady_s` while rows are about. */
@@ -181,8 +183,9 @@ static int take_turn(Writer *self, Padding *padding, uint32_t bell) {
     Pace pace = box->pace;
     int is_empty = !box->lanes[0] && !box->lanes[1];
     pthread_mutex_unlock(&box->lock);
-    if (!turn.batch && !turn.flag && (pace.padding_bytes > 0 || now >= padding->next_at))
-        turn = (Turn){NULL, {PADDING}, zeros, pace.padding_bytes > 0 ? pace.record_bytes : padding->bytes, 1};
+    int pads = pace.padding_bytes > 0;
+    if (!turn.batch && !turn.flag && (pads || now >= padding->next_at))
+        turn = (Turn){NULL, {PADDING}, zeros, pads ? pace.record_bytes : padding->bytes, 1};
 
     int is_full = turn.yields && self->backlog >= pace.window_bytes;
     int is_draining = is_full || (!turn.body && self->backlog >= MIN_WINDOW_BYTES);
@@ -203,7 +206,7 @@ static int take_turn(Writer *self, Padding *padding, uint32_t bell) {
     padding->next_at = now + (turn.prefix.steady ? padding->steady_s : padding->idle_s);
     pthread_mutex_lock(&box->lock);
     int has_news = turn.batch ? !error && wrote(box, turn, now)
-                              : pace.padding_bytes > 0 && (box->pace.padding_bytes -= turn.size) <= 0;
+                              : pads && (box->pace.padding_bytes -= turn.size) <= 0;
     pthread_mutex_unlock(&box->lock);
     if (has_news) eventfd_write(self->news, 1);
     if (self->unread >= pace.window_bytes / 2) read_backlog(self, 1);
@@ -308,9 +311,9 @@ static PyObject *reader_read(Reader *self, PyObject *args) {
     Py_BEGIN_ALLOW_THREADS
     error = receive_prefix(self);
     Py_END_ALLOW_THREADS
-    if (!succeeded(error) || (self->gap_began_at && !called(PyObject_CallFunction(
-                                                        waited, "dd", self->gap_began_at, self->came_at))))
-        return NULL;
+    if (!succeeded(error)) return NULL;
+    double since = self->gap_began_at;
+    if (since && !called(PyObject_CallFunction(waited, "dd", since, self->came_at))) return NULL;
     Prefix *next = &self->prefix, last = *next;
     unsigned long long ticket = le64toh(last.ticket);
     PyObject *view =
@@ -340,7 +343,8 @@ static PyObject *reader_read(Reader *self, PyObject *args) {
     Py_END_ALLOW_THREADS
     Py_ssize_t filled = into.len - room;
     PyBuffer_Release(&into);
-    PyObject *body = PyErr_Occurred() || !succeeded(error) ? NULL : PySequence_GetSlice(view, 0, filled);
+    int has_failed = PyErr_Occurred() || !succeeded(error);
+    PyObject *body = has_failed ? NULL : PySequence_GetSlice(view, 0, filled);
     Py_DECREF(view);
     return body ? Py_BuildValue("idKN", last.kind, last.due * DUE_S, ticket, body) : NULL;
 }

@@ -25,12 +25,12 @@ static int to_cipher(PyObject *object, Cipher *cipher) {
     if (object == Py_None) return 1;
     const char *key;
     Py_ssize_t key_bytes, state_bytes;
-    unsigned long calls[3];
-    if (!PyArg_Parse(object, "(y#n(kkk))", &key, &key_bytes, &state_bytes, calls, calls + 1, calls + 2))
+    unsigned long at[3];
+    if (!PyArg_Parse(object, "(y#n(kkk))", &key, &key_bytes, &state_bytes, at, at + 1, at + 2))
         return 0;
     if (key_bytes != KEY_BYTES || state_bytes > STATE_BYTES)
-        return PyErr_Format(PyExc_ValueError, "the cipher's key or state has the wrong size") != NULL;
-    *cipher = (Cipher){(void *)calls[0], (void *)calls[1], (void *)calls[2]};
+        return !!PyErr_Format(PyExc_ValueError, "the cipher's key or state has the wrong size");
+    *cipher = (Cipher){(void *)at[0], (void *)at[1], (void *)at[2]};
     memcpy(cipher->key, key, KEY_BYTES);
     return 1;
 }

@@ -14,7 +14,7 @@ enum { HEADER, ROWS, LAST_ROWS, ABORT, PADDING };
 /* Each record begins with this. It is authenticated, and not encrypted. */
 typedef struct {
     uint8_t kind;
-    uint8_t due;    /* If not 0, this announces its batch, whose rows will be whole so much later. */
+    uint8_t due;    /* If not 0, this announces its batch, which will be whole so much later. */
     uint8_t steady; /* The next record follows within gaps.STEADY_S. */
     uint8_t unused;
     uint32_t size; /* Of the body, without the tag. Both numbers are little-endian. */
@@ -84,11 +84,13 @@ static Py_ssize_t next_size(Py_ssize_t left, Py_ssize_t most) {
 }
 
 static Turn record_of(Outbox *self, Batch *batch, Py_ssize_t most, double now) {
-    Turn turn = {batch, {HEADER, .ticket = htole64(batch->ticket)}, batch->header.buf, batch->header.len};
+    Prefix prefix = {HEADER, .ticket = htole64(batch->ticket)};
+    Turn turn = {batch, prefix, batch->header.buf, batch->header.len};
     Py_ssize_t sent = batch->sent, whole = batch->frame.len;
     if (batch->has_begun) {
         turn.body = (char *)batch->frame.buf + sent;
-        turn.size = next_size((sent < batch->announce_at ? batch->announce_at : whole) - sent, most);
+        Py_ssize_t end = sent < batch->announce_at ? batch->announce_at : whole;
+        turn.size = next_size(end - sent, most);
         turn.prefix.kind = (sent += turn.size) < whole ? ROWS : LAST_ROWS;
         turn.yields = !batch->is_decode;
     }
@@ -190,7 +192,7 @@ static PyObject *outbox_add(Outbox *self, PyObject *args) {
                          &steady_until) &&
         (batch->header.len > MAX_RECORD_BYTES || batch->announce_at > batch->frame.len ||
          (batch->flag && self->flags.len != sizeof(Shared))))
-        PyErr_SetString(PyExc_ValueError, "the batch's header, announcement or flag is out of range");
+        PyErr_SetString(PyExc_ValueError, "a header, announcement or flag is out of range");
     if (PyErr_Occurred()) {
         free_batches(batch);
         return NULL;
