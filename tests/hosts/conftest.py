@@ -9,7 +9,8 @@ import pytest
 pytest.register_assert_rewrite("tests.faults.scenario")
 
 from ringserve.proof.history import Fault, now  # noqa: E402
-from ringserve.proof.local import RINGSERVE, LocalCluster, Node, wait_for  # noqa: E402
+from ringserve.proof.local import RINGSERVE, Node, wait_for  # noqa: E402
+from tests.clusters import RecoverableCluster  # noqa: E402
 from tests.hosts.network import Network  # noqa: E402
 
 PORTS = {"loader": 7400, "agent": 7401, "gateway": 8000}
@@ -17,7 +18,7 @@ SMALL_DISK = 'mount -t tmpfs -o size=64m tmpfs "$0" && exec "$@"'
 OWN_HOSTS = 'mount --bind "$0" /etc/hosts && exec "$@"'
 
 
-class Machines(LocalCluster):
+class Machines(RecoverableCluster):
     def __init__(self, root, network):
         super().__init__(root)
         self.network = network
