@@ -62,3 +62,9 @@ operator has unloaded the rollback itself, and the older load is all that serves
 
 These sizes are estimates, but for the first. The next large cut is a product decision: to stop opening stores from before
 0.11.0, and have those users upgrade through 0.13.0. That would remove `migrate`, about 1,600 lines.
+
+## A bug that the simulator found meanwhile
+
+Standbys are derived, and a host that stood in for one generation of a ring counted as a returned host for the others. That also
+held for a host that an operator had replaced, so a ring with no standby moved back onto it (seed 373104065738). Each ring now
+remembers the hosts that an operator has moved it off.
