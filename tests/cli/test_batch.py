@@ -167,6 +167,13 @@ def test_a_file_runs_through_a_killed_command_and_gateway_and_a_reload(cluster):
     assert (bill["completed"], bill["completion_tokens"]) == (1200, tokens)
 
 
+def test_a_file_with_no_good_line_fails(cluster):
+    write(cluster.root, [f"[{request(1)}]"])
+    cluster.up(cluster.plan(EAST, stand_in=BRISK))
+    assert cluster.run(*batch(cluster), check=False).returncode == 1
+    assert "got `array`" in results(cluster.root)[0]["error"]["message"]
+
+
 def test_lines_that_are_left_when_their_generation_retires_become_errors(cluster):
     write(cluster.root, (request(number) for number in range(1000)))
     cluster.up(cluster.plan(EAST, stand_in=BRISK))

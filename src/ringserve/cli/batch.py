@@ -62,6 +62,8 @@ def run(args: argparse.Namespace) -> None:
             args.known_so_far.update(lines=files.total, done=files.done, failed=files.failed)
             if files.done < files.total and not files.is_new:
                 say(f"stopped at {files.done:,} of {files.total:,}; the same command continues")
+    if files.failed == files.total > 0:
+        raise RingserveError(f"no line was answered; {args.output} gives each one's error")
     summary = f"{count(files.done, 'line')} in {args.output}, with {count(files.failed, 'error')}"
     show_result(args.json, args.known_so_far, summary)
 
