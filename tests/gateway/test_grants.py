@@ -1,11 +1,13 @@
 """A key's models, canaries and rate."""
 
+from urllib.parse import urlsplit
+
 import httpx
 
 from ringserve.gateway.grants import BURST_S, Grant
 from ringserve.proof.local import wait_for
 from ringserve.protocol.control import Current, GatewayStatus
-from tests.faults.scenario import EAST
+from tests.faults.scenario import EAST, listens
 from tests.gateway.rig import END, SERVING, Rig, begun, load
 
 PLAIN = Grant(canaries=False)
@@ -71,6 +73,15 @@ def test_other_gateways_tokens_count_but_cut_no_answer_that_is_under_way():
     assert not client.error and rig.opens[-1].generated == 2
 
 
+def test_a_new_loader_is_told_the_debts_once():
+    rig = Rig(load(1, a=SERVING))
+    rig.call("from_loader", Current(rig.now, debts={"t": 50}))
+    rig.call("loader_linked", "gw:1")
+    assert rig.status.known_debts == {"t": 50}
+    rig.wait(2)
+    assert not rig.status.known_debts
+
+
 def test_gateways_share_a_rate_and_list_only_a_key_s_models(cluster):
     keys = cluster.root / "keys.toml"
     keys.write_text('a = { key = "a", tokens_per_minute = 20 }\nb = { key = "b", models = ["x"] }')
@@ -79,10 +90,15 @@ def test_gateways_share_a_rate_and_list_only_a_key_s_models(cluster):
     def post(gateway, key, path="/v1/completions", words=1):
         url, body = cluster.gateways[gateway] + path, {"prompt": "w1 " * words}
         body |= {"max_tokens": 1} if path != "/tokenize" else {}
+        wait_for(lambda: listens(urlsplit(url).port), "the gateway")
         return httpx.post(url, json=body, headers={"x-api-key": key}, timeout=60)
 
     assert post(0, "a", words=5000).status_code == 200
     wait_for(lambda: post(1, "a").headers.get("retry-after") == "60", "the other gateway to hear")
+    cluster.kill("loader"), cluster.kill("gw2")
+    cluster.restart("loader"), cluster.restart("gw2")
+    wait_for(cluster.all_joined, "the nodes to join")
+    wait_for(lambda: post(1, "a").headers.get("retry-after") == "60", "a new loader to pass it on")
     assert post(0, "b").status_code == post(0, "b", "/tokenize").status_code == 403
     listed = (httpx.get(cluster.gateways[0] + "/v1/models", headers={"x-api-key": k}) for k in "ab")
     assert [len(each.json()["data"]) for each in listed] == [1, 0]

@@ -224,7 +224,7 @@ class Gateway:
     def loader_linked(self, now: float, address: str, mark: Mark | None = None) -> None:
         self._address = address
         self.out.append(ToLoader(Join(address, self.rings.known, mark)))
-        self._send_status(now)
+        self._send_status(now, is_first=True)
         self.roster.questions.ask_again(now, older_than_s=0)
 
     def from_loader(self, now: float, message: Assignment | Bound | Current | Hold) -> None:
@@ -412,7 +412,7 @@ class Gateway:
             self.roster.emptied = False
             self._send_status(now, only_news=True)
 
-    def _send_status(self, now: float, *, only_news: bool = False) -> None:
+    def _send_status(self, now: float, *, only_news: bool = False, is_first: bool = False) -> None:
         known = self.rings.assignment
         last = self._status
         needed = self.router.needed(self.roster.waiting.values())
@@ -430,6 +430,7 @@ class Gateway:
             held=sum(not (each.ring or each.is_flex) for each in self.roster.waiting.values()),
             api_keys=self.api_keys,
             full=self.saturation.was_full(now),
+            known_debts=self.roster.rates.debts.unpaid(now) if is_first else {},
             lease_s=self.lease_s if self.rings.lease_until > -math.inf else None,
         )
         if not (only_news and last and _news(last) == _news(status)):

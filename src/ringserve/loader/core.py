@@ -247,6 +247,7 @@ class Loader:
             self._news |= node.hear(message)
             self._asking[link] = node
             if isinstance(message, control.GatewayStatus):
+                self._debts.raise_to(now, message.known_debts)
                 self._debts.add(now, message.new_debts)
             if node.role == "agent" and node.has(0):
                 self.fleet.caught_up.add(node.name)

@@ -289,6 +289,8 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     """What is left of its lease. None until it has had one."""
     new_debts: dict[str, float] = {}
     """By tenant, since its last status: see `protocol.rates`."""
+    known_debts: dict[str, float] = {}
+    """Without those, and only in a link's first status, since a new loader has none."""
 
 
 class Leave(Struct, frozen=True, tag=True):
