@@ -18,6 +18,8 @@ PREFILL_ROOM = 1.6
 """Prefill keeps so many times what its rows have lately taken, for fixed costs and bursts."""
 MOST_FREE = 0.6
 """Prefill stands still during decode, so more would make even a lone prompt slow."""
+FREE_BESIDE_FLEX = 0.25
+"""While flex work waits, decode takes more than this only to meet its aim."""
 SHORT_S = 3.0
 """The cache counts as short of room for this long after a prompt has found none."""
 STRETCH = 5
@@ -96,7 +98,8 @@ class Regulator:
         queues = devices.waiting.queues.values()
         is_flooded = bool(doors) or any(q.sessions[0].priority < Priority.PROMPT for q in queues)
         read = PREFILL_ROOM * devices.prefilled.per_s(now) / pace.most_rows_per_s
-        self._free = min(1 - read, MOST_FREE) * (self._decode_share == 1 and not doors)
+        most = FREE_BESIDE_FLEX if devices.flex or self._queues.spare else MOST_FREE
+        self._free = min(1 - read, most) * (self._decode_share == 1 and not doors)
         has_rivals = len({each.name for each in devices.tenants}) > 1
         is_slowed = any(each.is_slowed for each in devices.tenants)
         self._is_contested = has_rivals and (is_flooded or is_slowed)
