@@ -11,7 +11,7 @@ So rented machines were to answer these:
 4. Does the self-clocked head leave enough slack on a starved machine, and on a ring whose rows cross machines?
 
 **Every target was missed.** In the main scenes the median ring's machine had 9 to 12% of its CPU time stolen, so the good shares say more about the machines than
-about the product. But the runs found three faults that no smaller test had shown, and those are fixed. No checked answer was wrong, and no stream was lost.
+about the product. But the runs found four faults that no smaller test had shown, and those are fixed. No checked answer was wrong, and no stream was lost.
 One bill in three million differed from its client's record, which we traced to [the benchmark's client](#one-bill-differed).
 
 ## Method
@@ -124,7 +124,7 @@ judged late, and so put behind the others.
 - **The cell was at its capacity at 265,000,** on these machines. So every other scene at that load was an overload as well.
 - **The clients' own pauses** of up to 3 s cost the reload about 1.5 points. In the overloads they ran late in 1 to 10% of their seconds, so those figures are too low.
 - **A new leader took over within 4 s,** and the load completed. Streams that lost ring and gateway paused for a median of 14.7 s, and 38 s at most.
-- **Of 4,964 streams on the lost rings, 421 paused for over 30 s, and 120 for over 60.** Nearly all were of the draining generation. We did not find what held their replays.
+- **Of 4,964 streams on the lost rings, 421 paused for over 30 s, and 120 for over 60.** Nearly all were of the draining generation. See [the fourth fault](#4-replays-went-in-herds).
 - **In an overload the heads' doors fail first.** At 500,000, 42% of the admitted requests had a late first token, and a third on sound rings. At 672,000 all 96 gateways were full as well.
 - A usage report took 2.6 s. Listing all 1.8 million bills took 139 s.
 
@@ -134,7 +134,7 @@ In run 2's worst overload, a client recorded 111 tokens of an answer that was bi
 tokens then arrived before the connection closed. The benchmark's client noted their event id, but not the tokens, and so resumed after them. The record
 fits that, and a test now reproduces it. The record also kept a refusal's status, so that answer's text was not checked. The shipped transport notes an id only as it passes the event on.
 
-## The three faults
+## The four faults
 
 ### 1. A reload failed under load
 
@@ -171,12 +171,30 @@ a looser one. The handover was learnt only from stalled steps, and so never fell
 
 We first suspected the fivefold stretch of an overloaded ring. But that would have given gaps near 950 ms, which vary with the streams.
 
+### 4. Replays went in herds
+
+After the tenth was lost, two rings had 508 and 317 sessions of the old generation waiting, where an even share of the replays was 66. Their caches filled, and one still had 58 waiting after 70 s.
+Each gateway gave a replay to the ring with the least strain and the fewest replays, and knew only of its own. When nearly all rings are strained, all 96 gateways pick the same few.
+That may also be why single losses were not hidden. Now a replay takes the best of three rings that its nonce draws.
+
+`experiments/replay_herds.py` runs the real rule on made-up strains, with no new reports. These are the most replays on one ring, in three seeds:
+
+| Cell | Even share | Best of all | Best of three |
+|---|---|---|---|
+| 32 sound rings | 15 | 25, 25, 25 | 24, 23, 24 |
+| 32, a fifth of them sick | 18 | 28, 26, 27 | 28, 28, 28; sick rings got 0 to 2 in all |
+| 84 at capacity, one lost | 10 | 96, 86, 96 | 36, 29, 32 |
+| 84 overloaded, nine lost | 66 | 1,504, 752, 1,128 | 209, 207, 208 |
+
+**Its effect on pauses and good requests is not measured.** The fix came after both runs, and a run of light rings did not finish on a crowded machine.
+[An earlier entry](../decisions/routing-in-a-real-fleet.md#wrong-guesses) had dismissed herding, on ten rings.
+
 ## What stands in the way
 
 1. **Streams have no lead.** On sound rings nine in ten answers had a mean gap over 188 ms. The median miss was 213 ms over 169 tokens, so 2 s behind, and it never caught up.
    Four fifths of the steady misses are of this kind.
 2. **An overloaded head admits prompts that will be late.** That is most of what the reload lost beyond the steady misses, and most of the overload's.
-3. **Routing has little left to gain.** Only 4.5% of requests went to a ring that had lost over 30% in the 8 s before. Half of those were later turns, which stay with their cache
+3. **Routing of new requests has little left to gain.** Only 4.5% of requests went to a ring that had lost over 30% in the 8 s before. Half of those were later turns, which stay with their cache
    while no other ring has room. Moving them all would gain under one point.
 4. **Moving streams off a ring in a spell would not pay at this load,** by arithmetic. A move reads about 900 rows, as much as two new requests, and saves at most one.
 5. **The drain lasts as long as the slowest machine's longest answer.** A stream can move only within its generation, whose other rings have retired by then.

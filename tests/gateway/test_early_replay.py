@@ -112,6 +112,15 @@ def test_replays_go_to_the_rings_with_the_fewest_and_not_to_a_sick_one():
     assert {opened.ring.ring for opened in rig.opens[len(streams) :]} == {"r3"}
 
 
+def test_replays_do_not_all_go_to_the_one_easy_ring_that_every_other_gateway_sees_too():
+    rig, streams = cell(rings=24, streams=720)
+    for number in range(2, 24):
+        rig.report(1, f"r{number}", **BUSY, strain=2)
+    stall(rig, "r0", 0.5)
+    rings = [opened.ring.ring for opened in rig.opens[len(streams) :]]
+    assert 0 < rings.count("r1") < len(rings) / 3
+
+
 def test_a_head_that_falls_silent_before_it_has_reported_its_first_streams_is_left():
     rig, [(_, first)] = cell()
     rig.report(1, first.ring.ring, running=0)

@@ -7,7 +7,8 @@
 - A first turn takes the best of three rings, so a choice costs the same with any number of rings.
   Two are random. The third wins a rendezvous hash of its opening, and is favoured a little, so that
   a shared system prompt stays cached.
-- A replay goes ahead of all prompts, so it takes the ring with the fewest rows of other replays.
+- A replay goes ahead of all prompts, so it takes the ring with the fewest rows of other replays. It
+  compares only three, since all gateways replay at once and would otherwise pick the same few.
 - Flex work takes the ring that has the least of it.
 """
 
@@ -34,6 +35,7 @@ SPARE_WEIGHT = 0.2
 """An idle ring counts as so much less strained than a full one."""
 FAVOUR = 0.03
 """How much more strain than the others the home of a first turn's opening may have."""
+REPLAY_RINGS = 3
 SESSION_ROWS = 256
 """Until a ring next reports, each session that it has been sent counts as so many more rows."""
 
@@ -130,7 +132,10 @@ def best(now: float, request: Request, rings: Iterable[RingView]) -> RingView | 
         replays_s = ring.seconds_for(ring.report.replay_rows + ring.unreported_rows)
         return replays_s + max(0, ring.report.strain - 1), _weight(draw, ring)
 
-    return min((ring for ring in rings if not request.avoids(now, ring)), key=cost, default=None)
+    usable = [ring for ring in rings if not request.avoids(now, ring)]
+    if request.made and not request.is_flex:
+        usable = sorted(usable, key=lambda ring: _weight(draw, ring))[:REPLAY_RINGS]
+    return min(usable, key=cost, default=None)
 
 
 def is_in_vain(request: Request, ring: RingView) -> bool:
