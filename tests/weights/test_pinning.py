@@ -64,6 +64,13 @@ def test_a_folder_that_is_rewritten_meanwhile_is_refused(tmp_path, plan, monkeyp
         read_plan(plan(old))
 
 
+def test_a_file_that_is_cut_short_meanwhile_is_called_changed(tmp_path, plan, monkeypatch):
+    folder = release(tmp_path / "v1")
+    monkeypatch.setattr(checkpoint, "_check_sound", lambda path, *_: path.write_bytes(b""))
+    with pytest.raises(PlanError, match="changed while the model was being read"):
+        read_plan(plan(folder))
+
+
 def test_damage_in_the_hubs_cache_is_mended_or_named(tmp_path, hub, plan, monkeypatch):
     hub.folder = release(tmp_path / "v1")
     written, pin = read_plan(plan("team/tuned"))

@@ -146,10 +146,12 @@ def stamps_in(folder: Path) -> dict[str, object]:
 def unchanging(folder: Path) -> Iterator[set[str]]:
     """Refuse a model that changes meanwhile. Add the files that were read to the set."""
     before, read = stamps_in(folder), names_read(folder)
-    yield read
-    for name in sorted(read):
-        if _stamp_of(folder / name) != before.get(name):
-            raise ChangedError(folder / name)
+    try:
+        yield read
+    finally:  # A file that is being written also looks damaged, but the change is the cause.
+        for name in sorted(read):
+            if _stamp_of(folder / name) != before.get(name):
+                raise ChangedError(folder / name)
 
 
 def take_inventory(backend: Backend, folder: Path, pin: Pin) -> Inventory:
