@@ -127,6 +127,12 @@ py-spy gives no function over a tenth of it. Only deciding in C would remove mos
 | `Inbox` and the pool in C | 4 | The mirror needs the Python one |
 | CRC in place of the rows' checksum | 9 | It needs code for each processor, and [the checksum's study](checks-in-the-pass.md) again |
 
+## A wrong blame
+
+On a machine at twice its load, one run in eight of the test that stops a host for 80 ms in every 100 moved the host before it. Six runs of the earlier code passed.
+Only the link between the two had been suspected, and the loader then timed each end against the standby. That timing took the upper quartile,
+which leaves pauses out, so the choice was chance. A timed link now counts as at most twice as fast as its mean.
+
 ## Wrong guesses
 
 - That fetching a whole record before the cipher would help. The fetch then took what the cipher saved: a core gets about 12 GB/s from memory, and only overlap hides that.

@@ -34,6 +34,14 @@ def test_neither_bursts_nor_rests_nor_a_few_pauses_change_the_measure(rate):
     assert wire.meter.byte_s == pytest.approx(1 / rate)
 
 
+def test_a_timed_link_counts_as_slower_only_if_it_mostly_stands_still():
+    for pause_s, times_slower in (0, 1), (0.01, 1), (0.08, 2.5):
+        wire = Wire()
+        wire.carry(24 << 20, 1200e6, 3, pause_s)
+        assert wire.meter.byte_s == pytest.approx(1 / 1200e6)
+        assert wire.meter.sustained_byte_s == pytest.approx(times_slower / 1200e6, 0.1)
+
+
 def test_the_measure_and_the_window_follow_a_change_of_speed():
     wire = Wire(round_trip_s=0.0005)
     for rate in 1200e6, 100e6, 1200e6:

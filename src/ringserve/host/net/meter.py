@@ -47,6 +47,7 @@ class Meter:
         self._burst_ends = BURST_BYTES
         self._bytes = 0
         self._seconds = 0.0
+        self._all_bytes = self._all_s = 0.0
         self._size(FIRST_GUESS)
 
     def observe(self, acknowledged: int, was_busy: bool, now: float) -> None:
@@ -61,6 +62,11 @@ class Meter:
         self._acknowledged = acknowledged
         self._looked_at = now
 
+    @property
+    def sustained_byte_s(self) -> float:
+        """`byte_s`, but higher if the link has stood still for most of its busy time."""
+        return self.byte_s and max(self.byte_s, self._all_s / self._all_bytes / 2)
+
     def wants_padding(self, now: float) -> bool:
         return len(self._samples) < self._wanted_samples or now > self._samples[-1][0] + FRESH_S
 
@@ -71,6 +77,8 @@ class Meter:
 
     def _take_sample(self, now: float) -> None:
         self._samples.append((now, self._bytes / self._seconds))
+        self._all_bytes += self._bytes
+        self._all_s += self._seconds
         self._bytes = 0
         self._seconds = 0.0
         while len(self._samples) > MIN_SAMPLES and self._samples[0][0] < now - 2 * FRESH_S:

@@ -47,7 +47,7 @@ async def _pad(joined: joining.Sockets) -> float:
             sender.collect()
     finally:
         sender.stop()
-    return meter.byte_s
+    return meter.sustained_byte_s  # The loader tells by this which end of a link keeps stopping.
 
 
 class _NoRings:
