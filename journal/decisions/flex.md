@@ -63,3 +63,4 @@ the session that had read it was gone. What others hold is now also bounded by t
 
 - A later turn of flex work does not follow its cache, and a flex request does not move from a busy ring to an idle one.
 - `status` shows flex sessions apart, but nothing by tenant. The metrics and `usage` do.
+- Keyed requests at first all finished in the drain. In a swap, 1,500 that had not started kept chat down for 157 s, so those now move.

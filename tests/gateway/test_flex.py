@@ -95,3 +95,24 @@ def test_flex_work_shows_only_in_its_own_series():
     assert all(line.endswith(" 0.0") for line in lines if line.startswith(counted))
     assert not rig.core.tally.recent.report(rig.now)
     assert b"tier=" not in metrics.render(rig.core, 0, 0, "another")
+
+
+def test_keyed_flex_work_with_no_token_prolongs_no_swap():
+    rig = Rig(load(1, a=SERVING))
+    clients = [rig.ask(key=key, stream=False, **FLEX) for key in "ab"]
+    rig.give(rig.opens[0], 0)
+    rig.assign(load(1, a=RingState.DRAINING), load(2, swap=True, a=RingState.WAITING))
+    rig.wait(1)
+    assert [each.session for each in rig.sent[Cancel]] == [rig.opens[1].session]
+    rig.assign(load(1, a=RingState.DRAINING), load(2, swap=True, a=SERVING))
+    assert [each.ring.generation for each in rig.opens] == [1, 1, 2]
+    assert not any(each.error for each in clients)
+
+
+def test_a_gateway_that_stops_waits_only_for_flex_work_that_has_begun():
+    rig = Rig(load(1, a=SERVING))
+    begun, queued = rig.ask(**FLEX), rig.ask(**FLEX)
+    rig.give(rig.opens[0], 0)
+    rig.core.stop()
+    rig.wait(6)
+    assert (begun.code, queued.code) == (None, "gateway_stopping")

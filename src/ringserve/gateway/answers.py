@@ -296,7 +296,7 @@ class Answers:
                     self._start_over(now, request)
                 else:
                     self._roster.fail(request, error)
-            elif request.is_flex and _leaves_drain(request):
+            elif request.is_flex and _leaves_drain(request, self._router):
                 request.has_restarted |= bool(request.made)
                 self._start_over(now, request)
 
@@ -357,9 +357,12 @@ class Answers:
         draft.unsent.clear()
 
 
-def _leaves_drain(request: Request) -> bool:
+def _leaves_drain(request: Request, router: Router) -> bool:
     """Whether flex work starts again elsewhere. With a key, another gateway may be answering it."""
     ring = request.ring
-    if not (ring and ring.leaving) or request.fixed is not None or request.arrival.key:
+    if not (ring and ring.leaving) or request.fixed is not None:
         return False
+    if request.arrival.key:  # But a queue of them must not keep the model down, or a host in use.
+        may_stay = ring.generation.ending and router.can_answer(ring.generation.model)
+        return not (request.made or may_stay)
     return not request.made or (ring.generation.ending and not request.has_restarted)

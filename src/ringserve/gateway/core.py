@@ -69,7 +69,7 @@ SWEEP_S = 0.5
 REDIAL_SILENT_S = 5.0
 RETRY_TOKENIZER_S = 5.0
 STOPPING_WAIT_S = 5.0
-"""While the gateway stops, a request with no working ring waits only this long."""
+"""While the gateway stops, a request with no ring, or flex work with no token, waits so long."""
 
 
 class Gateway:
@@ -475,6 +475,9 @@ class Gateway:
         self.trials.review(now)
         if self.stopping:
             self._end_ringless(now)
+            for each in list(self.roster.requests.values()):
+                if each.is_flex and not each.made and now > each.arrived_at + STOPPING_WAIT_S:
+                    self.roster.fail(each, stopping())
         for number, due_at in list(self._tokenizer_due.items()):
             if now >= due_at:
                 del self._tokenizer_due[number]
