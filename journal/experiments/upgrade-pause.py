@@ -16,7 +16,7 @@ cluster = LocalCluster(Path(sys.argv[1]))
 east = ring("east", "h1 h1 h2 h2 h3 h3 h4 h4 h5 h5 h6 h6", 96, standby="h7")
 plan = cluster.plan(east, stand_in={"batch_ms": 1.0, "row_us": 5.0, "load_s": 10, "device_gb": 73})
 hosts = [f"h{n}" for n in range(1, 8)]
-run = Deployed(cluster, last_release(), plan, loader=["ctl"], agent=hosts, gateway=["gw1"])
+run = Deployed(cluster, last_release(), plan, loader=["ctl"], agent=hosts, gateway=["gw1", "gw2"])
 try:
     # The hosts' installers wait, so that the benchmark meets only their restart.
     (programs := cluster.root / "bin" / THIS.version).mkdir(parents=True)
