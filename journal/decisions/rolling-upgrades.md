@@ -25,9 +25,13 @@ So an agent of another release now kills the stages that it inherits, but keeps 
 | Two commits before 0.13.0, reading the weights again and replaying | 726 | 39.4 | 832 | 0 of 3,409 | 0.01% |
 | The same, keeping the memory | 694 | 9.5 | 127, by a gateway short of CPU time | 0 of 3,910 | 0.01% |
 | The same, 75 s after the start | 550 | 7.6 | 0 | 0 of 2,541 | 0.01% |
+| 0.13.0 and `2184e8de`, two gateways, seed 633984719 | 570 | 9.8 | 836 | 0 of 3,361 | 0.01% |
+| The same, seed 480629558 | 698 | 10.4 | 482 | 0 of 3,701 | 0.02% |
+| The same, seed 673220693 | 749 | 8.7 | 27 | 0 of 4,107 | 0.01% |
 
 [The script](../experiments/upgrade-pause.py) runs `bench chat --rate 4000` against the example's 12 stages and a standby, over loopback. It lets the
-hosts restart after 150 s. The cores were shared with other work, and over 90% busy.
+hosts restart after 150 s. The cores were shared with other work, and 89 to 100% busy. No stream was cut. The refusals are of the whole run, and no run
+without an upgrade says how many the busy cores caused. A ring at its limit is slow to work off the prompts that waited: the p99 first token was 30 to 41 s.
 
 The floor is the agent's start, about 2 s here, and then 5.25 s that the stand-in charges a new process to start and to check its weights and cache.
 Starting the new stages beside the old ones could hide part of that, but the cache cannot be checked while it is written.
@@ -55,3 +59,6 @@ built-in back end's packed weights and cache.
 ## Not tested
 
 The tests run the shipped installers and units, but stand in for ssh, pip and systemd.
+
+Between 0.13.0 and 0.14.0, `GatewayStatus` gained a field. The links' native code changed too, but no message within a ring did.
+So only the handshake's refusal, and no real difference, shows that such messages may change.
