@@ -51,3 +51,49 @@ The slowest first tokens are prompts that were already late, and let others pass
 - The stalled head believed that it had room for about 5,000 rows of prefill a second, while it ran 6,700. In another run, each stage's learnt handover crept from 0.2 to 1.9 ms
   in three minutes, since only stalled steps showed one.
 - In that other run, the door shut 40 s after the queue began to grow, when it was 7 s long.
+
+## After: `36f38363`
+
+It has [the changes to the head](../decisions/stalls-and-learnt-costs.md) and the native link, so no gain belongs to one of them alone. Each run had `c4cf386d` beside it on the same seed, in
+brackets, in place of alternating runs. Four clusters shared the idle machine: this commit had 7 cores and the trace, and `c4cf386d` had 8. The options were `--warm 100 --tail 15`. None of 49,843 answers was wrong.
+
+| | Stalled | Stalled | Stalled | Quiet, past the knee |
+|---|---|---|---|---|
+| Seed | 521968526 | 836306407 | 658915278 | 360230368 |
+| Stolen, % | 0.0 (0.0) | 0.0 (0.0) | 0.9 (1.3) | 1.0 (0.9) |
+| Offered, tokens/s | 3,893 (3,846) | 3,881 (3,804) | 3,801 (3,897) | 4,390 (4,377) |
+| **Good, %** | **80.3** (45.3) | **72.4** (46.6) | **70.9** (39.6) | **84.3** (74.5) |
+| In the worst 10 s | 44 (1) | 4 (7) | 34 (0) | 45 (5) |
+| Good tokens/s | 3,145 (1,771) | 2,885 (1,801) | 2,748 (1,579) | 3,717 (3,293) |
+| Refused; late first tokens; long mean gaps | 790; 61; 38 | 1,062; 273; 81 | 877; 444; 74 | 532; 212; 38 |
+| **The reload, s** | 177 (265) | 207 (234) | 191 (288) | 168 (183) |
+| All stages staged; all ready; the first new request, s | 10.8; 12.4; 15.0 | 10.8; 12.3; 14.8 | 10.7; 12.4; 14.9 | 10.6; 12.3; 13.5 |
+| Half, 90% and all of the old requests have ended | 53, 126, 176 | 55, 136, 206 | 52, 127, 190 | 50, 121, 167 |
+| A typical request: queue, prefill, decode, s | 0.24, 1.35, 24.1 | 0.26, 1.35, 24.3 | 0.34, 1.32, 24.2 | 0.30, 1.24, 23.6 |
+| The slowest 1% by first token | 1.5, 1.9, 31.4 | 12.3, 1.3, 28.6 | 24.8, 1.5, 40.4 | 25.2, 2.4, 27.1 |
+| p99 first token, s | 2.8 | 12.8 | 24.6 | 17.6 |
+| **A stage's time, %:** decode, prefill, idle, stalled | 40, 40, 10, 9 | 42, 39, 10, 9 | 41, 39, 11, 9 | 43, 46, 11, 0 |
+| ... repeated rows, all from later turns that lost their cache | 0.6 | 0.7 | 0.7 | 0.8 |
+| A link's time sending, by its bytes, % | 15 | 15 | 14 | 18 |
+| Microbatches a second, and their rows | 36.4, 84 | 38.3, 78 | 37.5, 82 | 33.9, 111 |
+| A microbatch's trip beyond stages and wires, ms | 47 | 50 | 49 | 32 |
+| CPU a row, µs | 319 (433) | 319 (425) | 342 (492) | 325 (449) |
+
+**Both targets are missed:** 90% when stalled, and 95% at 4,400. A stalled ring gives about 3,050 tokens/s with a tenth of its time idle, so 3,850 is over its capacity.
+Three quarters of decode is still fixed cost. The head now overrates its room for prefill, at 9,000 to 10,000 rows a second, and 53 to 242 prompts that it took as on time were late.
+
+### Other workloads
+
+These are one pair each of `7b9b9c1c` and `c4cf386d`, on 4 or 8 cores of a busy machine with nothing stolen, and with short windows. No answer was wrong.
+
+| Workload | Now | `c4cf386d` |
+|---|---|---|
+| One idle stream: gap, ms | 100.1 | 100.6 |
+| `streams`: tokens/s; good, %; refused | 3,373; 82; 0 | 3,248; 86; 0 |
+| Chat at 2,500: median gap, ms; first token, s | 152; 0.56 | 173; 0.89 |
+| Chat at 1,800 and 1 Gbit/s: the same | **186**; 0.44 | 156; 1.38 |
+| `tenant`: the small one's good share, % | 100 | 100 |
+| One stage five times slower, overloaded: tokens/s | 683 | 488 |
+| Mooncake at 339 tokens/s: good, %; refused or failed | 87; 0 | 75; 25 |
+
+One stalled reload there, alone on 8 cores, was 85.2% good at 3,817. Three times capacity was not run.
