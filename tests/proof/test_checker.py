@@ -223,6 +223,21 @@ def test_a_report_may_lack_rows_only_if_it_says_so_and_no_disk_in_reach_has_them
     assert rules(honest | wipes | {"usage": report(52, new=(8, 0))}) == {(5, "rows missing")}
 
 
+def test_the_disks_in_reach_are_those_of_a_ring_s_hosts_after_its_moves(honest):
+    def missing(*lists, wiped="h2"):
+        events = honest | dict(enumerate(lists)) | {"wipe": Fault(20, 21, "wipe", "agent", wiped)}
+        events["usage"] = report(52, new=(0, 0), complete=False)
+        return (5, "rows missing") in rules(events)
+
+    moved = replace(NEW[0], host="h2"), NEW[1]
+    assert not missing(Processes(13.5, moved))
+    assert missing(Processes(13.5, moved), wiped="h1")
+    assert missing(Processes(15.5, moved)), "the request had ended before the move"
+    assert missing(Processes(13.2, moved), Processes(13.5, NEW)), "the stage had moved back"
+    assert missing(Processes(13.5, (*moved, NEW[0]))), "the old stage still ran"
+    assert missing(Processes(13.5, NEW[1:])), "a dead stage's disk is still there"
+
+
 def test_a_load_that_never_told_its_number_explains_only_one_set_of_weights(models):
     events = {seed: LoadCommand(0, 1, models[seed], RINGS, None, False) for seed in models}
     events["first"] = answer(models, 2, 5, "c1", weights=2)

@@ -5,14 +5,15 @@ request ran more than its whole prompt and answer, in any generation that it cou
 The two bounds meet for a request with nothing cached, and for one that had a single attempt.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import pairwise, product
 
 from ringserve.proof.check.facts import DISK_LOSSES, Facts
 from ringserve.proof.check.verdict import Verdict
 from ringserve.proof.history import Exchange, UsageReport
 from ringserve.proof.oracle import bodies_alone, max_tokens
+from ringserve.protocol.plan.schema import Ring
 
 REPORTED_S = 60
 """A request's rows are taken to be in the ledger this long after its end."""
@@ -107,16 +108,29 @@ def _on_some_disk(
     """
     load = facts.first_load.get(generation)
     losses = [fault for fault in facts.faults if fault.kind in DISK_LOSSES]
+    listed = list(_listed_hosts(facts, generation, load.rings if load else ()))
 
     def kept(share: _Share) -> bool:
         start = share.request[0].at
-        end = share.request[-1].ended_at + REPORTED_S
-        lost = {fault.name for fault in losses if fault.at < end and fault.ended_at > start}
-        rings = load.rings if load else ()
-        everywhere = any(lost.issuperset(ring.hosts) for ring in rings)
+        end = share.request[-1].ended_at
+        lost = {f.name for f in losses if f.at < end + REPORTED_S and f.ended_at > start}
+        rings = [set(ring.hosts) for ring in load.rings] if load else []
+        rings += [hosts for since, until, hosts in listed if since <= end and start < until]
+        everywhere = any(lost >= hosts for hosts in rings)
         return not everywhere and not facts.store_lost(start, report.ended_at)
 
     return [share for share in shares if kept(share)]
+
+
+def _listed_hosts(
+    facts: Facts, generation: int, rings: Sequence[Ring]
+) -> Iterator[tuple[float, float, set[str]]]:
+    """Each span in which a ring had all its stages, and their hosts, which a move changes."""
+    lists = [each for each in facts.lists if each.hosts is None]
+    for (listing, later), ring in product(pairwise(lists), rings):
+        own = [s for s in listing.stages if (s.generation, s.ring) == (generation, ring.name)]
+        if len({stage.index for stage in own}) == len(ring.stages):
+            yield listing.at, later.at, {stage.host for stage in own}
 
 
 def _shares(facts: Facts, generation: int) -> list[_Share]:
