@@ -1,6 +1,5 @@
 """Promises 4 and 5 when every process lives, but the links into one host do not work."""
 
-import signal
 import time
 from pathlib import Path
 
@@ -9,6 +8,7 @@ import pytest
 from ringserve.proof.history import now
 from ringserve.proof.local import wait_for
 from ringserve.proof.watch import settle
+from tests.faults.hangs import hang
 from tests.faults.scenario import BRISK, EAST, ONCE, WEST
 
 CUT_S = 5
@@ -43,22 +43,26 @@ def test_links_that_stall_or_break_lose_no_stream_and_no_row(
     record_property("seconds until work returned", returns[1:])
 
 
-@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["dies", "hangs"])
-def test_a_links_sender_that_fails_with_its_agent_costs_no_stream(cluster, start, fault):
+@pytest.mark.parametrize("fault", ["agent dies", "agent pauses", "thread hangs"])
+def test_a_links_sender_that_fails_costs_no_stream(cluster, start, fault):
     def senders():
         threads = Path(f"/proc/{cluster.node('h2').process.pid}/task").glob("*/comm")
-        return [each for each in threads if each.read_text() == "row sender\n"]
+        return {int(each.parent.name) for each in threads if each.read_text() == "row sender\n"}
 
     run = start(cluster.plan(EAST, stand_in=BRISK), "--encrypt-rows")
     stages = cluster.stages()
     run.load_up(20, ONCE)
-    assert len(senders()) == 1
-    if fault == signal.SIGKILL:
+    [sender] = senders()
+    hung = {sender} if fault == "thread hangs" else set()
+    if fault == "agent dies":
         cluster.restart("h2")
-    else:
+    elif fault == "agent pauses":
         with cluster.paused("h2"):
             time.sleep(CUT_S)
+    else:
+        hang(sender)
+        wait_for(lambda: senders() - {sender}, "another sender")
     run.answers()
     run.judge()
-    assert cluster.stages() == stages and len(senders()) == 1
+    assert cluster.stages() == stages and len(senders() - hung) == 1
     assert run.assert_exact_usage().complete
