@@ -158,7 +158,7 @@ class Pace:
         budget, load = self.budget, self.load
         rows = self.full_step_rows = budget.step_rows(load)
         self.prefill_rows_per_s = budget.prefill_rows_per_s(rows, load)
-        asked = max(0, waiting_rows) + flying_rows  # A running sum may be rounded to below 0.
+        asked = max(0, waiting_rows + flying_rows)  # A running sum may be rounded to below 0.
         quickest = budget.costs.quickest_step_rows(asked)
         asked_per_s = asked / budget.limits.first_token_s
         needed = budget.step_rows_for(STEP_ROOM * asked_per_s, load) if load.stage else 0
