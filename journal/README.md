@@ -29,7 +29,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [A self-clocked head, and one queue](decisions/self-clocked-head.md) | 2027-01-10 | `head` | Stands |
 | [Prefill pauses between layers](decisions/pauses.md) | 2027-01-10 | `host` | Stands |
 | [Running ahead of the stages](decisions/running-ahead.md) | 2027-01-05 | `head` | In part: Lent pages are gone, and the notice is 3 ms: see [links](decisions/links.md) and [planner](decisions/planner.md) |
-| [Warming a new generation's cache](decisions/reload-warming.md) | 2027-01-06 | `gateway` | Stands |
+| [Warming a new generation's cache](decisions/reload-warming.md) | 2027-01-06 | `gateway` | [Removed](decisions/smaller-serving-path.md) |
 | [One owner for device memory, and reloads that borrow](decisions/device-memory.md) | 2027-01-08 | `host` | Stands |
 | [Moving conversations when there is room](decisions/moving-conversations.md) | 2027-01-08 | `gateway` | Stands |
 | [Weights travel by digest](decisions/weights-by-digest.md) | 2027-01-08 | `weights` | In part: [The next entry](decisions/the-manifest-is-the-release.md) replaced how a source is pinned, and reading a folder in place |
@@ -37,13 +37,14 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Staging before a reload](decisions/staging-before-a-reload.md) | 2027-01-08 | `host` | Stands |
 | [Refusing early, and sharing a ring among tenants](decisions/overload.md) | 2027-01-06 | `head` | In part: [admission](decisions/admission.md) replaced its shedding and resting |
 | [One rule for admission](decisions/admission.md) | 2027-01-07 | `head` | In part: [The next entry](decisions/one-admission-rule.md) replaced its order and its preemption |
+| [Stalls and learnt costs](decisions/stalls-and-learnt-costs.md) | 2027-01-10 | `head` | Stands |
 | [Flex work rides in the prefill lane](decisions/flex.md) | 2027-01-10 | `head` | Stands |
 | [Late prompts get what the others leave](decisions/one-admission-rule.md) | 2027-01-08 | `head` | In part: The [self-clocked head](decisions/self-clocked-head.md) replaced its limits |
 | [An answer that has begun finishes, in a cache that is kept full](decisions/full-cache.md) | 2027-01-06 | `head` | Stands |
 | [Learning a cost with a knee and a term for context](decisions/cost-of-attention.md) | 2027-01-08 | `head` | Stands |
 | [A tier of the cache in host memory](decisions/host-tier.md) | 2027-01-08 | `head` | Stands |
-| [Evicting by what will be used](decisions/eviction.md) | 2027-01-08 | `head` | Stands |
-| [Reloading under agents on a full device](decisions/reloading-agents.md) | 2027-01-08 | `gateway` | Stands |
+| [Evicting by what will be used](decisions/eviction.md) | 2027-01-08 | `head` | [Removed](decisions/smaller-serving-path.md) |
+| [Reloading under agents on a full device](decisions/reloading-agents.md) | 2027-01-08 | `gateway` | In part: [Nothing is read ahead](decisions/smaller-serving-path.md) |
 | [An overload is lifted now and then](decisions/overloads-end.md) | 2027-01-08 | `head` | In part: The [self-clocked head](decisions/self-clocked-head.md) has a simpler door |
 | [Two generations in one round, and the speed targets that are still missed](decisions/two-generations-in-a-round.md) | 2027-01-08 | `head` | Replaced by the [self-clocked head](decisions/self-clocked-head.md) |
 | [A light tenant has its share of each microbatch](decisions/shares-of-a-microbatch.md) | 2027-01-08 | `head` | Replaced by the [self-clocked head](decisions/self-clocked-head.md) |
@@ -61,7 +62,8 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [A native step](decisions/native-step.md) | 2027-01-08 | `host` | Stands |
 | [The control API](decisions/control-api.md) | 2027-01-10 | `client` | Stands |
 | [Deltas between checkpoints](decisions/deltas.md) | 2027-01-10 | `weights` | Stands |
-| [Quick reloads of a real model](decisions/quick-reloads.md) | 2027-01-10 | `weights` | Unfinished |
+| [Quick reloads of a real model](decisions/quick-reloads.md) | 2027-01-10 | `weights` | Stands, with its target missed |
+| [`ringserve batch`, and what a key allows](decisions/batch-and-keys.md) | 2027-01-10 | `cli` | Stands |
 | [A cheaper hop, and why it is not native](decisions/native-hop.md) | 2027-01-10 | `host` | In part: [native links](decisions/native-links.md) dropped its lending |
 | [Links with no interpreter](decisions/native-links.md) | 2027-01-10 | `host` | Stands |
 | [Checking memory in the pass that reads it](decisions/checks-in-the-pass.md) | 2027-01-08 | `host` | Stands |
@@ -183,6 +185,8 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The log in the simulator](decisions/the-log-in-the-simulator.md) | 2027-01-10 | `proof` | Stands |
 | [Taking out each safeguard](decisions/safeguards.md) | 2027-01-05 | all | In part: Only those of the fence, the lease, the log and usage are kept |
 | [Which known issues are limits](decisions/true-limits.md) | 2027-01-08 | all | Stands |
+| [A smaller control plane](decisions/smaller-control-plane.md) | 2027-01-10 | `migrate`, `loader` | Stands |
+| [A smaller serving path](decisions/smaller-serving-path.md) | 2027-01-10 | `gateway`, `head` | Stands |
 | [Making proof and the commands smaller](decisions/smaller-proof.md) | 2027-01-10 | `proof`, `cli` | Stands |
 
 ## Measurements
@@ -210,6 +214,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The cost of the bug fixes since 0.8.0](measurements/cost-of-the-bug-fixes.md) | 2027-01-09 |  |
 | [What the log and the records in memory cost](measurements/cost-of-the-one-log.md) | 2027-01-10 |  |
 | [One ring under the self-clocked head](measurements/ring-0.12.0.md) | 2027-01-10 |  |
+| [Where the time goes in one ring](measurements/where-the-time-goes-ring.md) | 2027-01-10 |  |
 | [Where the time goes in a cell](measurements/where-the-time-goes-cell.md) | 2027-01-10 |  |
 
 ## Reviews
@@ -237,4 +242,5 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [What became of each bug](reviews/what-became-of-each-bug.md) | 2027-01-09 |  |
 | [A record of the one log under faults](reviews/record-of-the-one-log.md) | 2027-01-10 |  |
 | [Weights and requests of 0.11.0, in use](reviews/weights-and-requests-in-use.md) | 2027-01-10 |  |
+| [The independent check of 0.14.0](reviews/check-of-0.14.0/README.md) | 2027-01-10 | Flex work, native links, upgrades and `batch` |
 | [The independent check of 0.12.0](reviews/check-of-0.12.0/README.md) | 2027-01-10 | With its scripts, and the changed fault tests |
