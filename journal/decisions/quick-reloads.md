@@ -43,3 +43,6 @@ staging the second half took 0.53, 0.69 and 0.77 s, where it had taken 1.21, 1.1
 **The limit is about 1.3 s, by estimate:** one start of Python, one hash and one synced copy of the file, one vocabulary, and three trips round a busy ring. What stands in the way of 2 s is that the five phases
 run in turn. Staging from the operator's folder while the copy is made would save 0.75 s, but a generation would then serve before its weights were safe from that folder's deletion.
 Proving the tokenizer beside the hashes would save 0.2 s, and make a large model's broken template wait minutes for its error. Neither was built.
+
+With that change, on the same Xeon when idle and with no stolen time, five reloads answered after 3.0, 5.2, 3.2, 3.1 and 3.0 s. Pinning took 1.0 s, copying and staging 1.0 to 1.3, and placing 0.7.
+In the slow one, placing took 1.8 s, for a reason that we did not trace.
