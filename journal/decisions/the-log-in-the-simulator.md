@@ -79,6 +79,19 @@ A profile of six runs showed no cheap way to make them quicker. The agents' inva
 [Six trials on real processes](../experiments/log_and_weights_under_faults.py) combine rotations, the handover, late copies and restores with
 other faults. One found that [a rotation could stop the replicated store](numbers-after-a-restore.md#the-rule).
 
+### Before 0.14.0
+
+Seed 725465697768 lost confirmed record 17. A `recover` was sent again to a restarted loader while two of three holders were down, and gave up
+their copies at record 16. The loader and the third holder confirmed records 17 to 22. Then the third went down, the loader's disk went back to
+record 16, and the two returned with their copies. Those three disks are just what a reboot beside one dead holder leaves, so the loader must start.
+
+The mix counted a copy that `forget` gives up as old, but not one that `recover` gives up. Now it counts both, and refuses this seed's old disk.
+The counts of 100 seeds from 46717139000 are the same before and after. On real files, the given-up history serves until the third holder returns,
+and then the later era replaces it.
+
+Open: the guarantees do not say that a given-up copy counts as an old disk. And a `recover` that is sent again before its record is written
+gives up whichever holders are absent then, even those that were present when the operator agreed.
+
 ## The checkers
 
 - Gone: the excuses for rows under a recovery's gap, for a number given out twice, and for any key, row or load lost with the loader's disk.

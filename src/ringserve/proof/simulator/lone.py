@@ -142,6 +142,8 @@ class Lone:
         if self.start and (not peer or peer.name == LOADER or peer.extent.last):
             self.start.gives_up = self.gives_up
             if started := self.start.step(now):
+                for holder in sorted(set(self.start.awaited) - {LOADER}):
+                    self._store.hurt(holder)  # `recover` has declared its copy lost.
                 self.start, self.lead = None, Lead(self.peers, started, now)
                 self.lead.take = self._take
         if lead := self.lead:

@@ -2,7 +2,8 @@
 
 The loader's disk is put back or emptied only while every node's copy is sound, and the other way
 round. An old disk of the loader may also coincide with one empty copy. Within that rule, no
-confirmed record may ever be lost. Only `lose` breaks the rule.
+confirmed record may ever be lost. Only `lose` breaks the rule. A copy that `forget` or `recover`
+has given up is old until it is deleted or has caught up.
 """
 
 from collections import defaultdict
