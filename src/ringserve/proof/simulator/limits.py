@@ -31,8 +31,8 @@ class Limits:
         """When the store was last lost or put back."""
         self.drained_in_copy: frozenset[str] = frozenset()
         """The hosts that were drained at the point to which a loss or a recovery last went back."""
-        self.uncopied: set[int] = set()
-        """The generations whose unloads have said that they had no copy yet."""
+        self.uncopied: dict[int, float] = {}
+        """When each generation's first unload that said it had no copy yet was asked for."""
         self._at_risk: dict[int, float] = {}
         """For each generation in `uncopied`, when the loader's disk was last lost."""
         self._blank_until = -math.inf

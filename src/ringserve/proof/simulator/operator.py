@@ -267,7 +267,7 @@ class Operator(Process):
             has_copy = not isinstance(answer, say.Unloaded) or answer.has_copy
             if not has_copy:
                 world.reached["unload with no copy yet"] += 1
-                site.limits.uncopied.add(generation)
+                site.limits.uncopied.setdefault(generation, began_at)
             used = {host for ring in load.plan.rings for host in ring.hosts}
             used.update(stage.host for stage in site.stages if stage.generation == generation)
             hosts += site.limits.unknown_hosts(used, began_at, has_copy=has_copy)

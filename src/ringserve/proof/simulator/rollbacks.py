@@ -99,7 +99,9 @@ class Rollbacks:
             case records.Retired(tombstones):  # Only nodes may have told this loader of an unload.
                 uncopied = self._cluster.site.limits.uncopied
                 for generation in filter(tombstones.covers_generation, sorted(uncopied)):
-                    self._unload(generation)
+                    # A tombstone from before the unload may be confirmed only after it.
+                    if self._cluster.store.written_at >= uncopied[generation]:
+                        self._unload(generation)
             case records.Noted(event) if event.action == "unload" and event.generation:
                 for generation in event.generation, *self._rejected_with(event.generation):
                     self._unload(generation)

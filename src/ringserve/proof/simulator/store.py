@@ -60,6 +60,9 @@ class Store:
         """The journal's sequence on the loader's disk."""
         self.on_write: list[Callable[[records.Record], object]] = []
         """Called as each entry of the journal is confirmed, before the loader's core hears that."""
+        self.written_at = 0.0
+        """When the newest confirmed entry first reached the loader's disk."""
+        self._first_written_at: dict[bytes, float] = {}
         self.on_loss: list[Action] = []
         self._hurt: dict[str, int] = {}
         """The holders whose copies are old or empty, and the log's length at the time."""
@@ -88,6 +91,7 @@ class Store:
     def _note_row(self, row: Row) -> None:
         record = row.record()
         self._written[record.digest] = record
+        self._first_written_at.setdefault(record.digest, self._world.now)
         if record.stream == "log":
             self._proposed = Holders.of(record)
         elif record.stream == "journal":
@@ -103,6 +107,7 @@ class Store:
             ours = self.log[record.index - 1]
             self._world.require(record == ours, f"confirmed record {ours.index} is lost")
         for record in reversed(chain):
+            self.written_at = self._first_written_at[record.digest]
             self._add(record, self._journaled)
 
     def _add(self, record: Record, notify: Callable[[records.Record], None]) -> None:
