@@ -107,6 +107,21 @@ in our registries. llama.cpp is the source in `llama-cpp-python` 0.3.36, compile
 - The idle share fell with the new head, with no change to it for this purpose. As the streams end, it still runs four small microbatches on two stages, and each reads all the weights.
 - One answer of each BF16 run was compared with `reference`, and all six were equal.
 
+## The race on Intel, with the real weights
+
+0.14.0 and `c4cf386d` took turns three times on four cores of the Xeon above, with no stolen time. Other work ran on other cores. 0.14.0 ran AVX-512's plain multiplications in BF16,
+and `c4cf386d` ran float32. One answer of each run was compared with today's `reference`, and all were equal.
+
+| Model | System | 1 stream, tokens/s | 64 streams | First token of 2,000, s |
+|---|---|---|---|---|
+| 135M | 0.14.0 | 41.4, 54.1, 44.5 | 366, 379, 344 | 1.97, 2.00, 2.08 |
+| | `c4cf386d` | 49.2, 47.6, 45.9 | 303, 290, 296 | 2.41, 2.25, 2.47 |
+| 360M | 0.14.0 | 19.0, 19.9, 20.7 | 141.4, 139.2, 149.1 | 4.8, 4.73, 4.77 |
+| | `c4cf386d` | 20.4, 19.4, 21.5 | 121.5, 121.0, 112.6 | 5.11, 5.44, 5.25 |
+
+The larger model's single stream is not slower here, so the 18% above belongs to that machine or that run. The gain at 64 streams is 1.2, far from the yardstick's 3.9 and 5.8.
+Those came from AMX, which no machine of ours offers. At the kernel's 116 GFLOP/s, four cores could do about 570 tokens/s of this workload on the smaller model.
+
 ## What failed, and wrong guesses
 
 - The first portable code kept inputs in pairs and widened them for each use. It was guessed to cost 15% with AVX2, and cost 65%. Those builds now keep rounded inputs in float32.

@@ -89,7 +89,7 @@ The mix counted a copy that `forget` gives up as old, but not one that `recover`
 The counts of 100 seeds from 46717139000 are the same before and after. On real files, the given-up history serves until the third holder returns,
 and then the later era replaces it.
 
-Open: the guarantees do not say that a given-up copy counts as an old disk. And a `recover` that is sent again before its record is written
+The guarantees now say that a given-up copy counts as an old disk. Open: a `recover` that is sent again before its record is written
 gives up whichever holders are absent then, even those that were present when the operator agreed.
 
 ## The checkers
