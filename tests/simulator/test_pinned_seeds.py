@@ -13,3 +13,11 @@ def test_a_standby_s_failed_read_does_not_fail_a_later_load_of_the_same_weights(
 
 def test_a_restore_from_before_an_unload_may_be_confirmed_after_it(tmp_path):
     assert not simulate(725465700711, write_models(tmp_path)).failure
+
+
+def test_the_abort_of_a_canary_whose_promotion_was_lost_counts_as_its_unload(tmp_path):
+    assert not simulate(725465701672, write_models(tmp_path)).failure
+
+
+def test_an_unload_counts_though_its_loader_died_before_it_answered(tmp_path):
+    assert not simulate(725465692266, write_models(tmp_path)).failure

@@ -243,6 +243,10 @@ class Loader(Process):
             else:
                 moves = (each for each in commit.entries if isinstance(each.record, MoveBegan))
                 self.world.reached["move with most holders away"] += any(moves)
+        if head is None:
+            for event in stored.pending_of(commit.entries, []):
+                if event.generation:
+                    store.unloaded_alone.setdefault(event.generation, self.world.now)
         if head is None and not (leader.has_log and self._has_confirmed):
             pending = store.pending[self.machine]
             pending += (news := stored.pending_of(commit.entries, pending))

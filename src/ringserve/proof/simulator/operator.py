@@ -17,7 +17,7 @@ from ringserve.proof.simulator.network import Dialler
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Process
 from ringserve.protocol import operator as say
-from ringserve.protocol.control import SILENT_S
+from ringserve.protocol.control import SILENT_S, Load
 from ringserve.protocol.plan.schema import Limits, Plan, Reload, Ring, Stage
 
 LAYERS = 4
@@ -255,28 +255,35 @@ class Operator(Process):
         return replace(written, rings=tuple(map(extended, written.rings, saved.rings)))
 
     def unload(self) -> None:
-        world = self.world
-        site = self._site
-        began_at = self.world.now
-        load = world.random.choice(list(site.saved.values())[-3:])
-        generation = load.generation
+        load = self.world.random.choice(list(self._site.saved.values())[-3:])
+        self.ask(say.Unload(load.generation), partial(self._unloaded, load, self.world.now))
+
+    def abort_recovered(self, canary: Load) -> None:
+        """If the log has lost the canary's promotion, its abort unloads a complete load."""
+        number, began_at = canary.generation, self.world.now
 
         def ended(answer: say.Answer) -> None:
-            hosts = answer.unconfirmed_hosts if isinstance(answer, say.Unloaded) else ()
-            error = answer.message if isinstance(answer, say.Failure) else ""
-            has_copy = not isinstance(answer, say.Unloaded) or answer.has_copy
-            if not has_copy:
-                world.reached["unload with no copy yet"] += 1
-                site.limits.uncopied.setdefault(generation, began_at)
-            used = {host for ring in load.plan.rings for host in ring.hosts}
-            used.update(stage.host for stage in site.stages if stage.generation == generation)
-            hosts += site.limits.unknown_hosts(used, began_at, has_copy=has_copy)
-            doubled = site.limits.doubled_hosts(generation, began_at)
-            world.history.append(
-                UnloadCommand(began_at, world.now, generation, error, hosts, doubled)
-            )
+            loads = (each for each in self.world.history if isinstance(each, LoadCommand))
+            was_complete = any(each.complete and each.generation == number for each in loads)
+            if was_complete and isinstance(answer, say.Unloaded):
+                self.world.reached["limit: promotion lost with the journal"] += 1
+                self._unloaded(canary, began_at, answer)
 
-        self.ask(say.Unload(generation), ended)
+        self.insist(say.Abort(number), ended)
+
+    def _unloaded(self, load: Load, began_at: float, answer: say.Answer) -> None:
+        world, site, generation = self.world, self._site, load.generation
+        hosts = answer.unconfirmed_hosts if isinstance(answer, say.Unloaded) else ()
+        error = answer.message if isinstance(answer, say.Failure) else ""
+        has_copy = not isinstance(answer, say.Unloaded) or answer.has_copy
+        if not has_copy:
+            world.reached["unload with no copy yet"] += 1
+            site.limits.uncopied.setdefault(generation, began_at)
+        used = {host for ring in load.plan.rings for host in ring.hosts}
+        used.update(stage.host for stage in site.stages if stage.generation == generation)
+        hosts += site.limits.unknown_hosts(used, began_at, has_copy=has_copy)
+        doubled = site.limits.doubled_hosts(generation, began_at)
+        world.history.append(UnloadCommand(began_at, world.now, generation, error, hosts, doubled))
 
     def undrain(self, host: str) -> None:
         asked_at = self.world.now

@@ -129,7 +129,7 @@ class Recoveries:
             world.history.append(UnloadCommand(began_at, world.now, number, "", (*cluster.agents,)))
         for load in kept:
             if load.share is not None:
-                operator.insist(say.Abort(load.generation))
+                operator.abort_recovered(load)
         site = cluster.site
         for name in site.first_names:
             if all(site.model(load.plan.name) != site.model(name) for load in kept):

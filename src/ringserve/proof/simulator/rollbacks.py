@@ -97,7 +97,7 @@ class Rollbacks:
             case records.RingsAdded(_, rings):
                 self._world.reached["ring returned"] += any(RETURNED in r.name for r in rings)
             case records.Retired(tombstones):  # Only nodes may have told this loader of an unload.
-                uncopied = self._cluster.site.limits.uncopied
+                uncopied = self._cluster.store.unloaded_alone | self._cluster.site.limits.uncopied
                 for generation in filter(tombstones.covers_generation, sorted(uncopied)):
                     # A tombstone from before the unload may be confirmed only after it.
                     if self._cluster.store.written_at >= uncopied[generation]:

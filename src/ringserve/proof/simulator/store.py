@@ -46,6 +46,8 @@ class Store:
         self.memos: dict[str, Mark] = {}
         self.pending: dict[str, list[Event]] = defaultdict(list)
         """The unloads and forgets that each loader keeps beside the log."""
+        self.unloaded_alone: dict[int, float] = {}
+        """When a loader first unloaded each generation with no copy, even if it never answered."""
         self.is_backup = False
         self.is_lost = False
         """Confirmed records are gone with every copy, and no `recover` has come since."""
