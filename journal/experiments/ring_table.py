@@ -102,7 +102,7 @@ def take(cores, names):
         done = subprocess.run(argv, capture_output=True, text=True)
         try:
             shown = line(json.loads(done.stdout.splitlines()[-1]))
-        except (ValueError, IndexError):
+        except (ValueError, IndexError, KeyError):
             shown = "no figures"
         failure = f" FAILED {done.returncode} {done.stderr[-250:]}" if done.returncode else ""
         print(f"{name} {time.monotonic() - start:.0f}s {shown}{failure}", flush=True)
