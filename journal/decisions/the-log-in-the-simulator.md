@@ -81,6 +81,9 @@ other faults. One found that [a rotation could stop the replicated store](number
 
 ### Before 0.14.0
 
+Four of 10,000 fresh seeds failed, and each was traced to the simulator or its checks. After those mends, two of another 10,000 failed:
+192281700438, whose loader still waits for `h2` long after the last fault, and 192281701950, which has a misplaced stage. Neither has been traced.
+
 Seed 725465697768 lost confirmed record 17. A `recover` was sent again to a restarted loader while two of three holders were down, and gave up
 their copies at record 16. The loader and the third holder confirmed records 17 to 22. Then the third went down, the loader's disk went back to
 record 16, and the two returned with their copies. Those three disks are just what a reboot beside one dead holder leaves, so the loader must start.
