@@ -41,7 +41,7 @@ def answers(r):
 
 
 def generations(r):
-    first_sent, id_of = {}, {}
+    first_sent, id_of, scorers = {}, {}, r.noted("keys")[-1]["scorers"]
     hidden = {c["result"]["generation"] for c in r.did("hidden")}
     complete, ended = r.did(*COMPLETING), r.did("abort", "unload")
     if not r.noted("run")[0]["lossless"]:  # A host out of reach may serve on, if it is named.
@@ -53,6 +53,8 @@ def generations(r):
         r.check(call["kind"] not in ("stolen", "changed"), "4: another's stream", call)
         r.check(call["pin"] in (None, generation), "1: not the named generation", call)
         r.check(call["pin"] or generation not in hidden, "1: a hidden canary", call)
+        if scorers and generation in hidden:
+            r.check(call["tenant"] in scorers, "1: a hidden canary answered a plain key", call)
         r.counts["answers of hidden canaries"] += generation in hidden
         done = [c for c in complete if c["model"] == call["body"]["model"] and c["at"] < began]
         floor = max((c["result"]["generation"] for c in done), default=0)
@@ -110,6 +112,9 @@ def _is_raced(r, call):
 
 def _refusals(r, call):
     allowed = {429, *[404, 410, 503] * bool(call["pin"])}
+    if call["pin"] and call["tenant"] not in r.noted("keys")[-1]["scorers"]:
+        held = [c["result"].get("generation") for c in r.commands if c.get("kind") == "hidden"]
+        allowed |= {403} if call["pin"] in held else set()
     if call["kind"] in ("stolen", "changed"):
         allowed |= {410, 422}
     elif call["code"] == "stream_resumed" and _is_raced(r, call):

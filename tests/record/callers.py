@@ -14,6 +14,8 @@ import time
 from pathlib import Path
 
 TENANTS = {name: f"sk-{name}-0123456789abcdef0123456789" for name in ("big", "mid", "small")}
+SCORERS = ("big", "small")
+"""The tenants whose keys have `canaries`."""
 SILENT_S = 12
 """A stream that has missed two keep-alives has lost its gateway."""
 HUNG_S = 240

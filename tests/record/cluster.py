@@ -15,7 +15,7 @@ from pathlib import Path
 
 from tests.hosts.network import Network
 from tests.record import machines
-from tests.record.callers import TENANTS
+from tests.record.callers import SCORERS, TENANTS
 from tests.record.machines import Disk, descendants, is_alive, must, namespace, stopped, strike
 
 NOBODY = 65_534
@@ -70,9 +70,15 @@ class Cluster:
         if not as_root:
             os.chown(folder, NOBODY, NOBODY)
         os.environ.update(RINGSERVE_CLUSTER=str(folder / "c"), HOME=str(folder))
-        (folder / "keys.toml").write_text("".join(f'{t} = "{k}"\n' for t, k in TENANTS.items()))
+        self.write_keys(SCORERS)
         self.lock = threading.RLock()
         threading.Thread(target=self._supervise, daemon=True).start()
+
+    def write_keys(self, scorers):
+        more = dict.fromkeys(scorers, ", canaries = true")
+        lines = (f'{t} = {{ key = "{k}"{more.get(t, "")} }}\n' for t, k in TENANTS.items())
+        (self.folder / "keys.toml").write_text("".join(lines))
+        self.note("keys", scorers=scorers)
 
     def note(self, what, **more):
         with open(self.folder / "events.jsonl", "a") as file:

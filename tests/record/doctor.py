@@ -43,9 +43,9 @@ def stages(v):
     return next(event["stages"] for event in v.noted("stages") if event["stages"])
 
 
-def send_after(v, kind, older):
+def send_after(v, kind, older, **wanted):
     change = v.did(kind)[-1]
-    own = call(v, model=change["model"], key=None, pin=None)
+    own = call(v, model=change["model"], key=None, pin=None, **wanted)
     own.update(sent=change["at"] + 1, generation=change["result"]["generation"] - older)
 
 
@@ -122,6 +122,7 @@ LIES = {
     "1: not as transformers": lambda v: add(scores(v), 0, 0.01),
     "1: not the named generation": lambda v: call(v).update(pin=999),
     "1: a hidden canary": lambda v: send_after(v, "hidden", 0),
+    "1: a hidden canary answered a plain key": lambda v: send_after(v, "hidden", 0, tenant="mid"),
     "1: older generation": lambda v: send_after(v, "load", 1),
     "1: an ended generation": lambda v: send_after(v, "unload", 0),
     "1: no name": lambda v: call(v)["legs"][0].update(names=[], gateway="gw1"),

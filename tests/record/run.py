@@ -263,5 +263,7 @@ if __name__ == "__main__":
     folder, program = args.folder.resolve(), args.old or args.program
     with closing(Cluster(folder, program, not args.ordinary_user)) as cluster:
         cluster.new_program = args.program
+        if args.old:  # Releases before 0.13.0 refuse the setting, and let any key name a canary.
+            cluster.write_keys(())
         signal.signal(signal.SIGTERM, lambda *_: cluster.close() or os._exit(1))
         Run(cluster, args).record()
