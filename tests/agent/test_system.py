@@ -106,3 +106,16 @@ def test_short_time_slices_are_inherited_and_leave_the_nice_value():
     if not slices or tuple(map(int, os.uname().release.split(".")[:2])) < (6, 12):
         pytest.skip("this kernel has no time slices of a process's own")
     assert slices == [300_000]
+
+
+def test_a_thread_that_runs_on_at_exit_can_still_follow_a_file(tmp_path):
+    program = """
+import atexit, pathlib, sys
+atexit.register(lambda: print(writers.has_closed()))  # It runs after the finalizers.
+from ringserve.system.linux import Writers
+writers = Writers(path := pathlib.Path(sys.argv[1]))
+path.write_text("new")
+"""
+    (path := tmp_path / "keys.toml").touch()
+    ran = subprocess.run([sys.executable, "-c", program, path], capture_output=True, text=True)
+    assert (ran.stdout, ran.stderr) == ("True\n", "")

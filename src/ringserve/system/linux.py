@@ -107,7 +107,7 @@ class Descriptor:
 
     def __init__(self, number: int) -> None:
         self.number = number
-        weakref.finalize(self, os.close, number)
+        weakref.finalize(self, os.close, number).atexit = False  # A daemon thread may use it.
 
 
 class Writers:
