@@ -76,7 +76,7 @@ def forget_load(v):
 
 
 def revive(v):
-    generation = int(v.did("unload")[0]["words"][1])
+    generation = int(v.did("unload")[-1]["words"][1])  # An earlier one may have had no copy.
     [row] = [row for row in v.last("history")["loads"] if row["generation"] == generation]
     row["state"] = "serving"
 

@@ -6,6 +6,8 @@ from pathlib import Path
 
 STALE_S = 10
 OVER = ("retired", "failed")
+MEASURED = {"latency_missed", "requests_refused", "streams_cut", "link_slow"}
+"""These tell of the last few seconds. The run expects them to pass once its clients have ended."""
 
 
 def _plan(r, command):
@@ -96,7 +98,7 @@ def problems(r):
     busy = {stage["host"] for stage in status["stages"]}
     plans = [_plan(r, command) for command in _changes(r) if command["kind"] == "last"]
     lists = [ring["standby"] for plan in plans for ring in plan["rings"] if ring["standby"]]
-    kinds = Counter(problem["kind"] for problem in status["problems"])
+    kinds = Counter(each["kind"] for each in status["problems"] if each["kind"] not in MEASURED)
     expected = Counter(no_standby=sum(map(busy.issuperset, lists)))
     # After a recovery, unknown keys are refused for a day.
     lasting = Counter(["keys_awaited", "requests_refused"] * r.is_recovered())

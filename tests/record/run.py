@@ -18,6 +18,7 @@ from pathlib import Path
 from tests.record import source
 from tests.record.cluster import LOADERS, Cluster, until
 from tests.record.faults import FAULTS, Faults
+from tests.record.loads import MEASURED
 from tests.record.operators import (
     CHANGES,
     ROUGH_CHANGES,
@@ -186,6 +187,14 @@ class Run:
         if self.mixes:
             self._call("callers", {"last": True})
             self.clients[-1].wait()
+
+        def has_recovered():
+            status = cluster.run("status")
+            return "error" not in status and MEASURED.isdisjoint(
+                problem["kind"] for problem in status["problems"]
+            )
+
+        cluster.expect("measured problems pass with the traffic", until(has_recovered, 15))
         time.sleep(3)
         for operator in self.operators:
             operator.unload()
