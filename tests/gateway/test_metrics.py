@@ -100,3 +100,21 @@ def test_loopback_opens_the_metrics_to_no_web_page_or_proxy(tmp_path, host, stat
     (path := tmp_path / "keys.toml").write_text('ann="a"')
     access = Access(ApiKeys(path), Origins(keys=True), False)
     assert scrape(Rig(), access, "127.0.0.1", "", host).split()[1] == status
+
+
+@pytest.mark.parametrize(
+    ("key", "models"), [("a", "n"), ("b", ""), ("c", "mn"), ("o", "mn"), ("", "mn")]
+)
+def test_a_key_sees_only_its_models_and_their_rings_unless_it_monitors(tmp_path, key, models):
+    (path := tmp_path / "keys.toml").write_text(
+        'ann={key="a", models=["n"]}\nbob={key="b", models=[]}\ncy="c"\n'
+        'ops={key="o", monitor=true, models=[]}'
+    )
+    rig = Rig()
+    rig.assign(load(1, of_m=SERVING), load(2, name="n", of_n=SERVING), models=("m", "n"))
+    rig.ask(), rig.ask(model="n")
+    response = scrape(rig, Access(ApiKeys(path), Origins(keys=True), True), "192.0.2.1", key)
+    page = response.partition(b"\r\n\r\n")[2]
+    for name in "mn":
+        assert (f'"{name}"' in page.decode()) == (f"of_{name}" in page.decode()) == (name in models)
+    assert samples(page, "vllm:num_requests_running") == {(name,): 1 for name in models}

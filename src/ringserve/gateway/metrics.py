@@ -1,43 +1,75 @@
 """The gateway's Prometheus page. The names that routers read are vLLM's."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate
-from typing import get_args
+from typing import Any, get_args
 
 from prometheus_client import PROCESS_COLLECTOR, generate_latest
-from prometheus_client.core import (
-    CounterMetricFamily,
-    GaugeMetricFamily,
-    HistogramMetricFamily,
-    Metric,
-)
+from prometheus_client.core import CounterMetricFamily as Counters
+from prometheus_client.core import GaugeMetricFamily as Gauges
+from prometheus_client.core import HistogramMetricFamily as Histograms
+from prometheus_client.core import Metric
 
 from ringserve.gateway.core import Gateway
+from ringserve.gateway.grants import Grant
 from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import RingView
-from ringserve.gateway.tally import GenerationTally, Histogram, ModelTally
+from ringserve.gateway.tally import GenerationTally, ModelTally
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.traffic import Ending
 from ringserve.rows import BLOCK_ROWS
 
 MODEL = "model_name"
+OWN = "ringserve_gateway"
+Kind = type[Counters | Gauges | Histograms]
+Fields = Iterable[tuple[Kind, str, str, str]]
+"""Each metric's kind, name and help, and the field of a tally that it shows."""
+
+MODEL_FIELDS: Fields = (
+    (Counters, "prompt_tokens", "Prompt tokens.", "prompt_tokens"),
+    (Counters, "generation_tokens", "Answer tokens.", "generation_tokens"),
+    (Counters, "prefix_cache_queries", "Prompt tokens looked up.", "prompt_tokens"),
+    (Counters, "prefix_cache_hits", "Prompt tokens found cached.", "cached_tokens"),
+    (Histograms, "time_to_first_token_seconds", "Arrival to first token.", "first_token_s"),
+    (Histograms, "inter_token_latency_seconds", "Gaps between tokens.", "token_gap_s"),
+    (Histograms, "request_time_per_output_token_seconds", "An answer's mean gap.", "mean_gap_s"),
+    (Histograms, "request_decode_time_seconds", "First token to last.", "decode_s"),
+    (Histograms, "e2e_request_latency_seconds", "Arrival to last token.", "request_s"),
+    (Histograms, "request_prompt_tokens", "Lengths of prompts.", "prompt_length"),
+    (Histograms, "request_generation_tokens", "Lengths of answers.", "answer_length"),
+)
+TENANT_FIELDS: Fields = (
+    (Counters, "prompt_tokens", "Of whole answers.", "prompt_tokens"),
+    (Counters, "generation_tokens", "Of whole answers.", "generation_tokens"),
+    (Histograms, "first_token_seconds", "Of whole answers.", "first_token_s"),
+    (Histograms, "mean_gap_seconds", "Of whole answers.", "mean_gap_s"),
+)
+GENERATION_FIELDS: Fields = (
+    (Counters, "late_answers", "Missed a latency target.", "late"),
+    (Histograms, "first_token_seconds", "Of answers.", "first_token_s"),
+    (Histograms, "mean_gap_seconds", "Of answers.", "mean_gap_s"),
+)
 
 
-def render(core: Gateway, connections: int, held_bytes: int, tenant: str | None) -> bytes:
-    """With a `tenant`, leave out the lines that name any other."""
-    return generate_latest(_Page(core, connections, held_bytes, tenant))
+def render(
+    core: Gateway, connections: int, held_bytes: int, tenant: str | None, grant: Grant | None = None
+) -> bytes:
+    """Leave out the lines of tenants other than `tenant`, and of models that `grant` lacks."""
+    return generate_latest(_Page(core, connections, held_bytes, tenant, grant or Grant()))
 
 
 class _Page:
     def __init__(
-        self, core: Gateway, connections: int, held_bytes: int, tenant: str | None
+        self, core: Gateway, connections: int, held_bytes: int, tenant: str | None, grant: Grant
     ) -> None:
         self._core = core
         self._connections = connections
         self._held_bytes = held_bytes
         self._tenant = tenant
-        self._models = core.tally.models or {"": ModelTally()}
+        self._grant = grant
+        allowed = {name: each for name, each in core.tally.models.items() if grant.allows(name)}
+        self._models = allowed or {"": ModelTally()}
         self._open = self._count(core.answers.requests.values())
         self._ringless = self._count(core.answers.waiting.values())
         self._flex = self._count(core.answers.requests.values(), flex=True)
@@ -45,7 +77,7 @@ class _Page:
     def _count(self, requests: Iterable[Request], *, flex: bool = False) -> Counter[str]:
         """Before the first assignment no name is known, and all count under the empty one."""
         models = (self._core.router.model_of(each) for each in requests if each.is_flex == flex)
-        return Counter(model if model in self._models else "" for model in models)
+        return Counter(model if model in self._core.tally.models else "" for model in models)
 
     def collect(self) -> Iterable[Metric]:
         yield from self._like_vllm()
@@ -62,37 +94,17 @@ class _Page:
             ("kv_cache_usage_perc", "The rings' mean cache use.", self._cache_used),
         ):
             yield self._gauge(f"vllm:{name}", text, gauge)
-        yield self._cache_config()
-        for name, text, field in (
-            ("prompt_tokens", "Prompt tokens.", "prompt_tokens"),
-            ("generation_tokens", "Answer tokens.", "generation_tokens"),
-            ("prefix_cache_queries", "Prompt tokens looked up.", "prompt_tokens"),
-            ("prefix_cache_hits", "Prompt tokens found cached.", "cached_tokens"),
-        ):
-            counter = CounterMetricFamily(f"vllm:{name}", text, labels=[MODEL])
-            for model, tally in self._models.items():
-                counter.add_metric([model], getattr(tally, field))
-            yield counter
-        by = [MODEL, "finished_reason"]
-        ended = CounterMetricFamily("vllm:request_success", "Ended answers.", labels=by)
+        by = [MODEL, "block_size", "num_gpu_blocks"]
+        caches = {(model, BLOCK_ROWS, self._cache_blocks(model)): 1 for model in self._models}
+        yield _family(Gauges, "vllm:cache_config_info", "The KV cache.", by, caches)
+        tallies = {(model,): tally for model, tally in self._models.items()}
+        yield from _families("vllm:", MODEL_FIELDS, [MODEL], tallies)
+        ended = {}
         for model, tally in self._models.items():
             finished = {"stop": 0, "length": 0, **tally.finished, "abort": tally.cancelled}
-            for reason, count in finished.items():
-                ended.add_metric([model, reason], count)
-        yield ended
-        for name, text, field in (
-            ("time_to_first_token_seconds", "Arrival to first token.", "first_token_s"),
-            ("inter_token_latency_seconds", "Gaps between tokens.", "token_gap_s"),
-            ("request_time_per_output_token_seconds", "An answer's mean gap.", "mean_gap_s"),
-            ("request_decode_time_seconds", "First token to last.", "decode_s"),
-            ("e2e_request_latency_seconds", "Arrival to last token.", "request_s"),
-            ("request_prompt_tokens", "Lengths of prompts.", "prompt_length"),
-            ("request_generation_tokens", "Lengths of answers.", "answer_length"),
-        ):
-            histogram = HistogramMetricFamily(f"vllm:{name}", text, labels=[MODEL])
-            for model, tally in self._models.items():
-                _add_histogram(histogram, [model], getattr(tally, field))
-            yield histogram
+            ended |= {(model, reason): count for reason, count in finished.items()}
+        by = [MODEL, "finished_reason"]
+        yield _family(Counters, "vllm:request_success", "Ended answers.", by, ended)
 
     def _running(self, model: str) -> int:
         return self._open[model] - self._queued(model)
@@ -117,13 +129,11 @@ class _Page:
         return [view for view in self._core.rings.views.values() if view.generation.model == model]
 
     def _own(self) -> Iterator[Metric]:
-        core = self._core
-        tally = core.tally
-        own = "ringserve_gateway"
-        yield self._gauge(f"{own}_healthy", "1 while some ring can answer.", core.serves)
+        core, tally = self._core, self._core.tally
+        yield self._gauge(f"{OWN}_healthy", "1 while some ring can answer.", core.serves)
         text = "Requests with no working ring."
-        yield self._gauge(f"{own}_requests_without_ring", text, self._ringless.__getitem__)
-        yield self._gauge(f"{own}_flex_requests", "Open flex requests.", self._flex.__getitem__)
+        yield self._gauge(f"{OWN}_requests_without_ring", text, self._ringless.__getitem__)
+        yield self._gauge(f"{OWN}_flex_requests", "Open flex requests.", self._flex.__getitem__)
         # These count the whole gateway, and dashboards select every series by a model's name.
         oldest = next(iter(self._models))
         for name, text, value in (
@@ -131,98 +141,76 @@ class _Page:
             ("held_bytes", "Memory charged to requests.", self._held_bytes),
             ("lease_seconds", "How long it can admit requests with no loader.", core.lease_s),
         ):
-            gauge = GaugeMetricFamily(f"{own}_{name}", text, labels=[MODEL])
-            gauge.add_metric([oldest], value)
-            yield gauge
+            yield _family(Gauges, f"{OWN}_{name}", text, [MODEL], {(oldest,): value})
         for name, text, value in (
             ("replays", "Answers continued in a new session.", tally.replays),
             ("rings_left_early", "Silent rings left within their lease.", tally.rings_left_early),
             ("restarts", "Unsent answers begun again on another generation.", tally.restarts),
             ("stale_messages", "Tokens refused by the fence.", tally.stale_messages),
         ):
-            counter = CounterMetricFamily(f"{own}_{name}", text, labels=[MODEL])
-            counter.add_metric([oldest], value)
-            yield counter
+            yield _family(Counters, f"{OWN}_{name}", text, [MODEL], {(oldest,): value})
         text = "Later turns of conversations, by what became of their cache."
-        turns = CounterMetricFamily(f"{own}_later_turns", text, labels=[MODEL, "cache"])
-        for model, counts in self._models.items():
-            for fate, count in counts.later_turns.items():
-                turns.add_metric([model, fate], count)
-        yield turns
-        errors = CounterMetricFamily(f"{own}_errors", "Errors sent.", labels=[MODEL, "code"])
-        for code, count in {"overloaded": 0, "no_ring": 0, "stalled": 0, **tally.errors}.items():
-            errors.add_metric([oldest, code], count)
-        yield errors
-        refusals = CounterMetricFamily(
-            "ringserve_gateway_refusals", "Errors sent before any token.", labels=("tenant", "code")
-        )
-        for (tenant, code), count in tally.refusals.items():
-            if self._tenant in (None, tenant):
-                refusals.add_metric((tenant, code), count)
-        yield refusals
+        models = self._models.items()
+        turns = {(name, fate): n for name, each in models for fate, n in each.later_turns.items()}
+        yield _family(Counters, f"{OWN}_later_turns", text, [MODEL, "cache"], turns)
+        codes = {"overloaded": 0, "no_ring": 0, "stalled": 0, **tally.errors}
+        errors = {(oldest, code): count for code, count in codes.items()}
+        yield _family(Counters, f"{OWN}_errors", "Errors sent.", [MODEL, "code"], errors)
 
     def _tenants(self) -> Iterator[Metric]:
-        name, by, text = "ringserve_gateway_tenant", ("tenant", "tier"), "Of whole answers."
-        prompts = CounterMetricFamily(f"{name}_prompt_tokens", text, labels=by)
-        answers = CounterMetricFamily(f"{name}_generation_tokens", text, labels=by)
-        first = HistogramMetricFamily(f"{name}_first_token_seconds", text, labels=by)
-        gap = HistogramMetricFamily(f"{name}_mean_gap_seconds", text, labels=by)
-        for labels, tally in self._core.tally.tenants.items():
-            if self._tenant in (None, labels[0]):
-                prompts.add_metric(labels, tally.prompt_tokens)
-                answers.add_metric(labels, tally.generation_tokens)
-                _add_histogram(first, [*labels], tally.first_token_s)
-                _add_histogram(gap, [*labels], tally.mean_gap_s)
-        yield from (prompts, answers, first, gap)
+        def shown(series: Mapping[tuple[str, str], object]) -> dict[tuple[str, str], object]:
+            return {key: each for key, each in series.items() if self._tenant in (None, key[0])}
 
-    def _cache_config(self) -> Metric:
-        labels = [MODEL, "block_size", "num_gpu_blocks"]
-        family = GaugeMetricFamily("vllm:cache_config_info", "The KV cache.", labels=labels)
-        for model in self._models:
-            views = (view for view in self._views(model) if view.usable)
-            blocks = sum(view.generation.limits.cache_rows // BLOCK_ROWS for view in views)
-            family.add_metric([model, str(BLOCK_ROWS), str(blocks)], 1)
-        return family
+        tally, text = self._core.tally, "Errors sent before any token."
+        yield _family(Counters, f"{OWN}_refusals", text, ["tenant", "code"], shown(tally.refusals))
+        by = ["tenant", "tier"]
+        yield from _families(f"{OWN}_tenant_", TENANT_FIELDS, by, shown(tally.tenants))
 
     def _generations(self) -> Iterator[Metric]:
-        name = "ringserve_gateway_generation"
-        by = ["generation"]
-        ended = CounterMetricFamily(f"{name}_requests", "Ended requests.", labels=[*by, "result"])
-        late = CounterMetricFamily(f"{name}_late_answers", "Missed a latency target.", labels=by)
-        first = HistogramMetricFamily(f"{name}_first_token_seconds", "Of answers.", labels=by)
-        gap = HistogramMetricFamily(f"{name}_mean_gap_seconds", "Of answers.", labels=by)
+        name, by = f"{OWN}_generation_", ["generation"]
         # A series that begins at 0 lets a rate see its first increase.
         unused = {number: GenerationTally() for number in (0, *self._core.rings.generations)}
-        for number, tally in (unused | self._core.tally.generations).items():
-            for ending in get_args(Ending):
-                ended.add_metric([str(number), ending], tally.endings[ending])
-            if number:
-                late.add_metric([str(number)], tally.late)
-                _add_histogram(first, [str(number)], tally.first_token_s)
-                _add_histogram(gap, [str(number)], tally.mean_gap_s)
-        yield from (ended, late, first, gap)
+        tallies = (unused | self._core.tally.generations).items()
+        ended = {(n, how): each.endings[how] for n, each in tallies for how in get_args(Ending)}
+        yield _family(Counters, f"{name}requests", "Ended requests.", [*by, "result"], ended)
+        yield from _families(name, GENERATION_FIELDS, by, {(n,): each for n, each in tallies if n})
 
     def _rings(self) -> Iterator[Metric]:
-        labels = ("generation", "ring")
-        healthy = GaugeMetricFamily("ringserve_gateway_ring_healthy", "1 or 0.", labels=labels)
-        sessions = GaugeMetricFamily("ringserve_gateway_ring_sessions", "Open now.", labels=labels)
         # A ring that has moved or returned shares its lines with the one that it follows.
-        lines: defaultdict[tuple[str, str], list[RingView]] = defaultdict(list)
+        lines: defaultdict[tuple[int, str], list[RingView]] = defaultdict(list)
         for view in self._core.rings.views.values():
-            lines[str(view.id.generation), written_name(view.id.ring)].append(view)
-        for values, views in lines.items():
-            healthy.add_metric(values, any(view.healthy for view in views))
-            sessions.add_metric(values, sum(len(view.sessions) for view in views))
-        yield from (healthy, sessions)
+            if self._grant.allows(view.generation.model):
+                lines[view.id.generation, written_name(view.id.ring)].append(view)
+        by = ["generation", "ring"]
+        healthy = {key: any(view.healthy for view in views) for key, views in lines.items()}
+        yield _family(Gauges, f"{OWN}_ring_healthy", "1 or 0.", by, healthy)
+        sessions = {key: sum(len(view.sessions) for view in views) for key, views in lines.items()}
+        yield _family(Gauges, f"{OWN}_ring_sessions", "Open now.", by, sessions)
+
+    def _cache_blocks(self, model: str) -> int:
+        views = (view for view in self._views(model) if view.usable)
+        return sum(view.generation.limits.cache_rows // BLOCK_ROWS for view in views)
 
     def _gauge(self, name: str, text: str, value: Callable[[str], float]) -> Metric:
-        family = GaugeMetricFamily(name, text, labels=[MODEL])
-        for model in self._models:
-            family.add_metric([model], value(model))
-        return family
+        return _family(Gauges, name, text, [MODEL], {(each,): value(each) for each in self._models})
 
 
-def _add_histogram(family: HistogramMetricFamily, labels: list[str], histogram: Histogram) -> None:
-    bounds = [*(str(float(bound)) for bound in histogram.bounds), "+Inf"]
-    buckets = list(zip(bounds, accumulate(histogram.counts), strict=True))
-    family.add_metric(labels, buckets, histogram.total)
+def _families(
+    prefix: str, fields: Fields, by: Sequence[str], tallies: Mapping[Any, object]
+) -> Iterator[Metric]:
+    for kind, name, text, field in fields:
+        series = {labels: getattr(tally, field) for labels, tally in tallies.items()}
+        yield _family(kind, prefix + name, text, by, series)
+
+
+def _family(kind: Kind, name: str, text: str, by: Sequence[str], rows: Mapping[Any, Any]) -> Metric:
+    """`rows` has a number or a `Histogram` for each tuple of labels."""
+    family = kind(name, text, labels=by)
+    for labels, value in rows.items():
+        if isinstance(family, Histograms):
+            bounds = [*(str(float(bound)) for bound in value.bounds), "+Inf"]
+            buckets = list(zip(bounds, accumulate(value.counts), strict=True))
+            family.add_metric([*map(str, labels)], buckets, value.total)
+        else:
+            family.add_metric([*map(str, labels)], value)
+    return family

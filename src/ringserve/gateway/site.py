@@ -508,8 +508,9 @@ class Site:
         keys, tenant = self._keys, exchange.tenant
         # Loopback earns no more, since a proxy there need not say that it is one.
         only = None if keys is None or tenant in keys.monitors else tenant
+        grant = self._grant(only) if only else None
         held_bytes = self._memory.used + self._strangers.used
-        return metrics.render(self._core, len(self.connections), held_bytes, only)
+        return metrics.render(self._core, len(self.connections), held_bytes, only, grant)
 
     def _is_healthy(self, path: bytes) -> bool:
         return self._core.healthy if path == HEALTH else self._core.serves(_name_in(path, HEALTH))
