@@ -3,12 +3,14 @@
 import asyncio
 from unittest.mock import Mock
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from ringserve.cli.status import render
 from ringserve.loader.shell import LoaderNode
-from ringserve.protocol.control import RingState
+from ringserve.protocol.control import GatewayStatus, RingState
 from ringserve.protocol.operator import TrafficRow
+from ringserve.protocol.traffic import TENANTS_REPORTED, TENANTS_S, TenantRow
 from tests.gateway.rig import END, SERVING, Rig, load
 from tests.loader.scenes import PAIR, TWO, loaded, lose, with_standbys
 from tests.loader.world import World, plan
@@ -151,3 +153,31 @@ def test_a_new_loader_s_page_shows_no_outage_of_a_ring_that_has_yet_to_report():
     assert not world.problems()
     world.restart()
     assert not asyncio.run(page()).problems
+
+
+def test_the_busiest_tenants_of_the_last_minute_show_with_flex_work_apart():
+    rigs, name = (Rig(OLD), Rig(OLD)), "ann\x1b[2J"
+    for rig, count, wait_s in zip(rigs, (1, 3), (3, 1), strict=True):
+        for number in range(TENANTS_REPORTED + 5):
+            rig.ask(tenant=f"small{number}")
+            rig.give(rig.opens[-1], 0, finish=END)
+        complete(rig, 1, tenant=name, service_tier="flex")
+        for _ in range(count):
+            rig.ask("word " * 100, tenant=name)
+            rig.wait(wait_s)
+            rig.give(rig.opens[-1], 0)
+            rig.wait(0.5)
+            rig.give(rig.opens[-1], 1, finish=END)
+        rig.wait(2)
+        assert len(rig.status.tenants) == TENANTS_REPORTED + 1
+    world = with_standbys(gateways="g1 g2")
+    for node, rig in zip(world.core.fleet.gateways.values(), rigs, strict=True):
+        node.hear(msgpack.decode(msgpack.encode(rig.status), type=GatewayStatus))
+    top, *others, flex = world.status().tenants
+    rows = len(rigs[0].opens[-1].tokens) // 4
+    assert top == TenantRow(name, "default", 4, 4 * rows, 8, 1.5, 0.5) and len(others) == 4
+    assert (flex.tenant, flex.tier, flex.completed) == (name, "flex", 2)
+    shown = f"ann\\x1b[2J default 4 {4 * rows} 8 1,500 ms 500 ms"
+    assert shown.split() in [line.split() for line in lines(world)]
+    rigs[0].wait(TENANTS_S)
+    assert not rigs[0].status.tenants

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from ringserve.loader.monitor import tokens
 from ringserve.proof.local import wait_for
 from ringserve.protocol.operator import Event, LoadProgress, Problem
+from ringserve.protocol.traffic import TenantRow
 from tests.monitor.statuses import fleet, takeover
 
 MARKUP = '"><img src=x onerror=alert(1)></script>{{x}}&amp;'
@@ -86,8 +87,11 @@ def test_names_stay_text(served, page):
         rings=(replace(status.rings[0], ring=MARKUP),),
         stages=tuple(replace(s, ring=MARKUP, host=MARKUP * 9, error=MARKUP) for s in status.stages),
         progress=MARKUP,
+        tenants=(TenantRow(MARKUP + "w" * 400, "flex", 2, 3000, 40, 1.5, 0.7),),
     )
     page.goto(served.link)
+    tenant = page.inner_text("#tenants li")
+    assert tenant.startswith(MARKUP) and "flex 2 answers · 3,000 tokens in, 40 out" in tenant
     assert page.inner_text(".ring .name") == page.inner_text("#problems li") == MARKUP
     assert page.locator("img").count() == 0 and fits(page)
 

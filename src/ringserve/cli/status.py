@@ -6,14 +6,14 @@ import sys
 import time
 from collections import Counter, defaultdict
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, astuple
 
 from ringserve.cli import options
 from ringserve.cli.client import Client, how_far
 from ringserve.cli.terminal import count, listed, show, show_result, table, when
 from ringserve.client.link import NoLoaderError
 from ringserve.protocol.operator import GetStatus, LoadRow, NodeRow, RingRow, StageRow, Status
-from ringserve.protocol.traffic import SHORT_S
+from ringserve.protocol.traffic import SHORT_S, TENANTS_S
 from ringserve.system.errors import OptionError, RingserveError
 
 MAX_ROWS = 24
@@ -79,6 +79,7 @@ def render(status: Status, everything: bool, ring: str | None) -> list[str]:
         _problems(status, everything),
         _loads(status, everything),
         _traffic(status),
+        _tenants(status),
         _rings(rings, stages, everything),
         _placements(rings, stages, everything),
         _moves(status),
@@ -147,10 +148,19 @@ def _in_service(row: RingRow) -> bool:
     return row.state in ("serving", "draining")
 
 
-def _traffic(status: Status) -> list[str]:
-    def times(*values: float | None) -> str:
-        return " / ".join(f"{each * 1000:,.0f}" for each in values if each) + " ms" * any(values)
+def _times(*values: float | None) -> str:
+    return " / ".join(f"{each * 1000:,.0f}" for each in values if each) + " ms" * any(values)
 
+
+def _tenants(status: Status) -> list[str]:
+    header = ("TENANT", "TIER", "COMPLETED", "TOKENS IN", "TOKENS OUT", "FIRST TOKEN", "TOKEN GAP")
+    rows = map(astuple, status.tenants)
+    lines = table(header, ((*row, _times(first), _times(gap)) for *row, first, gap in rows))
+    title = f"The busiest tenants in the last {TENANTS_S} s (times are means):"
+    return [title, *lines] if lines else []
+
+
+def _traffic(status: Status) -> list[str]:
     def span(seconds: float) -> str:
         return f", last {seconds:.0f} s" if 0 < seconds < status.traffic_s - SHORT_S else ""
 
@@ -162,8 +172,8 @@ def _traffic(status: Status) -> list[str]:
         (
             (
                 *(name, row.completed, row.late, row.cancelled),
-                *(row.refused, row.cut, times(row.first_token_p50_s, row.first_token_p95_s)),
-                times(row.token_gap_p50_s, row.token_gap_p95_s),
+                *(row.refused, row.cut, _times(row.first_token_p50_s, row.first_token_p95_s)),
+                _times(row.token_gap_p50_s, row.token_gap_p95_s),
             )
             for name, row in rows
         ),

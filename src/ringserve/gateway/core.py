@@ -59,7 +59,7 @@ from ringserve.protocol.sessions import (
     Tokens,
     Wrote,
 )
-from ringserve.protocol.traffic import Traffic
+from ringserve.protocol.traffic import TenantRow, Traffic
 
 TICK_S = 0.25
 PAUSE_S = 0.5
@@ -108,7 +108,7 @@ class Gateway:
         """While it stops: since when each waiting client has been seen to have no ring."""
         self._tokenizer_due: dict[int, float] = {}
         self._status: GatewayStatus | None = None
-        self._traffic: tuple[Traffic, ...] = ()
+        self._traffic: tuple[tuple[Traffic, ...], tuple[TenantRow, ...]] = (), ()
         self._ticked_at = self._swept_at = self._current_at = self._traffic_at = now
 
     @property
@@ -435,15 +435,13 @@ class Gateway:
         )
         if not (only_news and last and _news(last) == _news(status)):
             self._status = status
-            traffic, debts = self._recent_traffic(now), self.roster.rates.report(now)
-            self.out.append(ToLoader(replace(status, traffic=traffic, new_debts=debts)))
-
-    def _recent_traffic(self, now: float) -> tuple[Traffic, ...]:
-        """A burst of news must not add the whole window up again for each status."""
-        if now - self._traffic_at >= STATUS_S / 2:
-            self._traffic = self.tally.recent.report(now)
-            self._traffic_at = now
-        return self._traffic
+            # A burst of news must not add the whole window up again for each status.
+            if now - self._traffic_at >= STATUS_S / 2:
+                self._traffic = self.tally.recent.report(now), self.tally.recent.tenants(now)
+                self._traffic_at = now
+            (traffic, tenants), debts = self._traffic, self.roster.rates.report(now)
+            status = replace(status, traffic=traffic, tenants=tenants, new_debts=debts)
+            self.out.append(ToLoader(status))
 
     def _unready(self) -> dict[int, str]:
         """Includes a trial that would fail, so that `swap` hears of it before it drains a ring."""

@@ -8,7 +8,7 @@ from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.response import finish_reason
 from ringserve.gateway.requests import Draft, Request
 from ringserve.gateway.rings import Rings
-from ringserve.protocol.traffic import Ending, RecentTraffic
+from ringserve.protocol.traffic import Ending, RecentTraffic, TenantRow
 from ringserve.rows import BLOCK_ROWS
 
 SECONDS = (0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1, 2, 3, 5, 10, 20, 40, 80, 160, 640)
@@ -134,7 +134,10 @@ class Tally:
         prompt_tokens = len(draft.prompt.tokens)
         first_token_s = draft.first_token_at - request.arrived_at
         mean_gap_s = (now - draft.first_token_at) / (made - 1) if made > 1 else 0
-        tenant = self.tenants[request.arrival.tenant, "flex" if request.is_flex else "default"]
+        who = request.arrival.tenant, "flex" if request.is_flex else "default"
+        row = TenantRow(*who, 1, prompt_tokens, draft.completion_tokens, first_token_s, mean_gap_s)
+        self.recent.answers.append(row)
+        tenant = self.tenants[who]
         tenant.prompt_tokens += prompt_tokens
         tenant.generation_tokens += draft.completion_tokens
         tenant.first_token_s.observe(first_token_s)

@@ -18,7 +18,7 @@ from ringserve.protocol.health import Neighbour
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.plan.schema import Plan, Ring
 from ringserve.protocol.sessions import RingReport
-from ringserve.protocol.traffic import Traffic
+from ringserve.protocol.traffic import TenantRow, Traffic
 from ringserve.protocol.weights import Shares
 
 STATUS_S = 1.0
@@ -291,6 +291,7 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     """By tenant, since its last status: see `protocol.rates`."""
     known_debts: dict[str, float] = {}
     """Without those, and only in a link's first status, since a new loader has none."""
+    tenants: tuple[TenantRow, ...] = ()
 
 
 class Leave(Struct, frozen=True, tag=True):

@@ -18,6 +18,7 @@ from ringserve.backends.interface import Pin
 from ringserve.protocol.control import DeviceStatus, LinkSpeed, Load, Verified
 from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.tier import TierUse
+from ringserve.protocol.traffic import TenantRow
 
 LoadState = Literal["placing", "serving", "draining", "retired", "failed"]
 Until = Literal["serving", "complete"]
@@ -519,6 +520,8 @@ class Status(Struct, frozen=True, tag=True):
     """The latest takeovers and other moves, oldest first."""
     holders: tuple[str, ...] = ()
     """The nodes that keep a copy of the log."""
+    tenants: tuple[TenantRow, ...] = ()
+    """The busiest of each tier."""
 
 
 class GetHistory(Struct, frozen=True, tag=True):

@@ -1,4 +1,4 @@
-"""How requests have lately ended at a gateway, by generation. It has no I/O.
+"""How requests have lately ended at a gateway, by generation and by tenant. It has no I/O.
 
 - Counts and histograms add up across gateways. Percentiles would not, so the loader takes those.
 - Problems come from the short window, so that they show and clear within seconds. A canary is
@@ -10,8 +10,9 @@
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
+from copy import copy
 from typing import Literal
 
 from msgspec import Struct, field
@@ -19,6 +20,9 @@ from msgspec import Struct, field
 SLICE_S = 2
 SHORT_S = 10
 LONG_S = 300
+TENANTS_S = 60
+TENANTS_REPORTED = 20
+"""Of each tier, by each gateway. With more at once, a tenant's counts may be too low."""
 BIN_RATIO = 1.05
 """Each bin of a histogram is this much wider than the one before."""
 
@@ -45,6 +49,42 @@ class Traffic(Struct, frozen=True):
     """Its baseline."""
 
 
+class TenantRow(Struct):
+    """A tenant's whole answers in one tier, in the last `TENANTS_S`. Times are means."""
+
+    tenant: str
+    tier: str
+    completed: int
+    prompt_tokens: int
+    completion_tokens: int
+    first_token_s: float
+    token_gap_s: float
+
+    def add(self, other: "TenantRow") -> None:
+        self.completed += other.completed
+        self.prompt_tokens += other.prompt_tokens
+        self.completion_tokens += other.completion_tokens
+        share = other.completed / self.completed
+        self.first_token_s += share * (other.first_token_s - self.first_token_s)
+        share = other.completion_tokens / max(1, self.completion_tokens)
+        self.token_gap_s += share * (other.token_gap_s - self.token_gap_s)
+
+
+def busiest(rows: Iterable[TenantRow], most: int = TENANTS_REPORTED) -> tuple[TenantRow, ...]:
+    """Add up each tenant's rows, and keep those of each tier that have the most tokens."""
+    tiers: defaultdict[str, dict[str, TenantRow]] = defaultdict(dict)
+    for row in rows:
+        if total := tiers[row.tier].get(row.tenant):
+            total.add(row)
+        else:
+            tiers[row.tier][row.tenant] = copy(row)
+    ranked = (
+        sorted(totals.values(), key=lambda row: -row.prompt_tokens - row.completion_tokens)
+        for _, totals in sorted(tiers.items())
+    )
+    return tuple(row for tier in ranked for row in tier[:most])
+
+
 class RecentTraffic:
     def __init__(self) -> None:
         self._slices: defaultdict[tuple[int, int], Window] = defaultdict(Window)
@@ -55,6 +95,16 @@ class RecentTraffic:
         self._models: dict[int, str] = {}
         self._newest: dict[str, int] = {}
         self._newest_since_s: dict[str, float] = {}
+        self.answers: list[TenantRow] = []
+        """Those that `tenants` has yet to take."""
+        self._tenants: deque[tuple[float, tuple[TenantRow, ...]]] = deque()
+
+    def tenants(self, now: float) -> tuple[TenantRow, ...]:
+        self._tenants.append((now, busiest(self.answers)))
+        self.answers.clear()
+        while self._tenants[0][0] <= now - TENANTS_S:
+            self._tenants.popleft()
+        return busiest(row for _, rows in self._tenants for row in rows)
 
     def follow(self, models: dict[int, str]) -> None:
         """`models` names each generation in force. Others are kept while they have counts."""

@@ -28,9 +28,10 @@ from ringserve.protocol.operator import (
     StageRow,
     Status,
 )
+from ringserve.protocol.traffic import busiest
 
 PAST_LOADS_SHOWN = 20
-MOVES_SHOWN = 5
+MOVES_SHOWN = TENANTS_SHOWN = 5
 AFTERMATH_S = 120
 """A ring that recovers within this long of a move is taken to be finishing that move."""
 FAILURE_SHOWN_S = 3600
@@ -64,6 +65,7 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
         _load(fleet, live, outlooks.get(number, Outlook())) for number, live in state.live.items()
     )
     followed = {live.generation for live in state.live.values() if state.intent(live).canary}
+    tenants = (row for gateway in fleet.gateways.values() for row in gateway.as_gateway.tenants)
     return Status(
         tuple(problems),
         _loads(state, sorted(state.past)[-PAST_LOADS_SHOWN:], loads),
@@ -82,6 +84,7 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
         tuple(row for row in symptoms.traffic(fleet, before=True) if row.generation in followed),
         tuple(event for event in state.events if event.action == "move")[-MOVES_SHOWN:],
         fleet.holders,
+        busiest(tenants, TENANTS_SHOWN),
     )
 
 

@@ -63,6 +63,7 @@ function view(status, choices) {
     figures(status, all),
     loads(status, all),
     ringList(all, choices, sick),
+    tenants(status),
     moves(status),
     nodes(status),
   ];
@@ -433,6 +434,25 @@ function stageCell(stage, open) {
     ),
     h("b", "word", stage.state === "unknown" ? "silent" : stage.slow ? "slow" : stage.state),
     h("span", "queue", ready && `${number(stage.queued_rows)} queued`),
+  );
+}
+
+function tenants({ tenants }) {
+  const item = (row) => {
+    const words = [
+      plural(row.completed, "answer"),
+      `${number(row.prompt_tokens)} tokens in, ${number(row.completion_tokens)} out`,
+      `mean first token ${duration(row.first_token_s)}`,
+      `mean token gap ${duration(row.token_gap_s)}`,
+    ];
+    const tier = row.tier === "flex" && [chip("", "flex"), " "];
+    return h("li", {}, h("b", {}, row.tenant), " ", tier, h("span", "quiet", words.join(" · ")));
+  };
+  return h(
+    "section",
+    { id: "tenants", hidden: tenants.length ? undefined : "" },
+    h("h2", {}, "Busiest tenants in the last minute"),
+    h("ol", "card", tenants.map(item)),
   );
 }
 
