@@ -3,6 +3,7 @@
 import json
 import signal
 from contextlib import contextmanager
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -11,7 +12,7 @@ from ringserve.cli.batch_files import MAX_LINE, Files
 from ringserve.proof.local import wait_for
 from ringserve.proof.oracle import Oracle
 from ringserve.system.errors import RingserveError
-from tests.faults.scenario import BRISK, EAST
+from tests.faults.scenario import BRISK, EAST, listens
 
 
 def request(number, tokens=8, **more):
@@ -190,3 +191,40 @@ def test_lines_that_are_left_when_their_generation_retires_become_errors(cluster
         for each in results(cluster.root)
     }
     assert ends == {"generation-1", "generation_retired"}
+
+
+FAILS_LATE = """
+import sys
+from ringserve.cli import main
+from ringserve.gateway.answers import Answers, ApiError
+release = Answers._release
+codes = {"1": ["model_error"] * 3, "2": ["no_ring"] * 3, "3": ["stalled"]}
+codes["4"] = ["invalid_value"] * 3
+def fail_late(self, now, request, draft):
+    if left := codes.get(request.arrival.key.rpartition("_")[2]):
+        self._announce(request)
+        self._roster.fail(request, ApiError(left.pop(), "it failed"))
+    else:
+        release(self, now, request, draft)
+Answers._release = fail_late
+sys.exit(main())
+"""
+"""A gateway whose first answers to some lines fail after a keep-alive."""
+
+
+def test_a_line_that_keeps_failing_late_is_an_error_unless_the_cluster_is_at_fault(cluster):
+    write(cluster.root, map(request, range(1, 6)))
+    cluster.up(cluster.plan(EAST, stand_in=BRISK))
+    [gateway] = cluster.role("gateway")
+    cluster.kill(gateway.name)
+    gateway.argv[1 : gateway.argv.index("gateway")] = ["-c", FAILS_LATE]
+    cluster.restart(gateway)
+    wait_for(lambda: listens(urlsplit(cluster.gateways[0]).port), "the gateway")
+    assert cluster.json(*batch(cluster)) == {"lines": 5, "done": 5, "failed": 2}
+    errors = {each["custom_id"]: each["error"] for each in results(cluster.root)}
+    assert errors == dict.fromkeys(("q2", "q3", "q5")) | {
+        "q1": {"code": "model_error", "message": "line 1: it failed"},
+        "q4": {"code": "invalid_value", "message": "line 4: it failed"},
+    }
+    [bill] = cluster.json("usage", "--by", "tenant", "--tenant", "default")["tenants"]
+    assert (bill["completed"], bill["completion_tokens"]) == (3, 3 * 8)

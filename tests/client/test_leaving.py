@@ -11,6 +11,7 @@ import pytest
 
 from ringserve.client import failover
 from ringserve.client.transport import AsyncTransport
+from ringserve.gateway.api.errors import ApiError
 from tests.client.scripted import DONE, HANG, event, text_of
 from tests.client.stock import ASK, stock_client
 
@@ -187,3 +188,30 @@ def test_a_429_is_asked_about_again_while_a_stopping_gateway_hangs(monkeypatch, 
     monkeypatch.setattr(failover, "ASK_S", 0.001)
     monkeypatch.setattr(failover.Gateways, "pick", lambda self, among: among[0])
     assert asyncio.run(run()) == 200
+
+
+@pytest.mark.parametrize(
+    ("code", "tries"),
+    [
+        *((code, 1) for code in ("model_error", "stalled", "context_length_exceeded")),
+        *((code, 2) for code in ("no_ring", "gateway_stopping", "overloaded", "stream_resumed")),
+    ],
+)
+def test_a_body_that_fails_after_its_200_is_sent_on_only_if_another_gateway_may_do(code, tries):
+    async def broken():
+        yield b"\n\n" + ApiError(code, "why").body()[:-1]
+        raise httpx2.RemoteProtocolError("cut")
+
+    async def run():
+        transport = AsyncTransport(["http://gw1", "http://gw2"])
+        transport._http = httpx2.MockTransport(lambda _: replies.pop(0))
+        transport._probing = httpx2.MockTransport(lambda _: httpx2.Response(200))
+        async with httpx2.AsyncClient(transport=transport) as client:
+            return await client.post("http://any/v1/completions")
+
+    replies = [httpx2.Response(200, content=broken()), httpx2.Response(200, text="whole")]
+    reply = asyncio.run(run())
+    if tries == 1:
+        assert (reply.status_code, reply.json()["error"]["code"]) == (500, code)
+    else:
+        assert (reply.status_code, reply.text) == (200, "whole")

@@ -26,6 +26,8 @@ MOST_BYTES = 128 << 20
 SLOWDOWN = 3
 """More requests are sent at once until a token takes this many times as long as it has at best."""
 PASSING = (408, 409, 429, 502, 503, 504)
+MOST_FAILURES = 3
+"""A line that has had so many 500s is an error. The transport makes a late failure one of those."""
 GIVE_UP_S = 600.0
 """The run stops once no gateway has been able to serve for this long."""
 PROGRESS_S = 5.0
@@ -172,6 +174,7 @@ class _Run:
     async def _send(self, line: Line) -> httpx2.Response:
         """Send a line until it has an answer or a lasting refusal. Its key makes that safe."""
         headers = {"Idempotency-Key": self._files.id(line)}
+        failures = 0
         while True:
             pause_s, trouble = 1.0, ""
             try:
@@ -183,12 +186,14 @@ class _Run:
                     raise RingserveError(gateways.NEEDS_KEY)
                 if response.is_success and "usage" not in _json_of(response):
                     raise RingserveError("the server's answer is not a completion; check `--url`")
-                if response.status_code not in PASSING:
+                failures += response.status_code == 500
+                if response.status_code not in (*PASSING, 500) or failures == MOST_FAILURES:
                     self._trouble = None
                     return response
                 asked = response.headers.get("retry-after", "")
                 pause_s = min(int(asked), 60) if asked.isdecimal() else pause_s
-                trouble = "" if response.status_code == 429 else _error_of(response)["message"]
+                is_served = response.status_code in (429, 500)
+                trouble = "" if is_served else _error_of(response)["message"]
             since = self._trouble[0] if self._trouble else clock.now()
             self._trouble = (since, trouble) if trouble else None
             if clock.now() - since > GIVE_UP_S:

@@ -7,6 +7,7 @@ need only `httpx2`, which those clients install.
 import asyncio
 import json
 import os
+import re
 import socket
 import ssl
 import threading
@@ -22,6 +23,11 @@ from ringserve.client import failover
 from ringserve.client.failover import Attempts, Gateways
 
 _BROKEN = (httpx2.NetworkError, httpx2.RemoteProtocolError, httpx2.ConnectTimeout, ssl.SSLError)
+_OWN_FAILURE = re.compile(
+    rb'\s*\{"error":\{.*("invalid_request_error","param":.*(?<!"stream_resumed")'
+    rb'|"code":"(model_error|internal_error|stalled)")\}'
+)
+"""It may be the request's fault. After any other error, another gateway or a later try may do."""
 _DEFAULTS: dict[str, Any] = {
     "limits": httpx2.Limits(max_connections=None, max_keepalive_connections=100),
     # A machine that has rebooted answers `/live`, and resets an old connection only when probed.
@@ -207,9 +213,24 @@ class _Exchange(httpx2.AsyncByteStream):
             extensions={"timeout": timeout},
         )
         response = await self._http.handle_async_request(request)
-        if not _is_stream(response):
-            await response.aread()
-        return response
+        return response if _is_stream(response) else await _whole(response)
+
+
+async def _whole(response: httpx2.Response) -> httpx2.Response:
+    """Read a body. One that fails after its 200 breaks off in an error, which is made a 500."""
+    status, body = response.status_code, bytearray()
+    try:
+        async for data in response.aiter_bytes():
+            body += data
+    except _BROKEN:
+        if not _OWN_FAILURE.fullmatch(body):
+            raise
+        status, body = 500, body + b"}"
+    response = httpx2.Response(
+        status, headers=response.headers, stream=httpx2.ByteStream(bytes(body))
+    )
+    await response.aread()
+    return response
 
 
 async def _close(sending: asyncio.Task[httpx2.Response]) -> None:

@@ -163,8 +163,7 @@ class Reply:
 
     def fail(self, error: ApiError) -> None:
         if self.is_padded:  # Clients would take a whole body under a 200 for an answer.
-            self.connection.stream(self._api.error_body(error))
-            self.connection.transport.abort()
+            self.connection.break_off(self._api.error_body(error).removesuffix(b"}"))
             return
         event = self._ids.label_error(self._api.error_event(error))
         self.connection.end_stream(self._marked(event, is_last=True))

@@ -226,6 +226,12 @@ class Connection(asyncio.Protocol):
             data = b"%x\r\n%b\r\n" % (len(data), data)
         self._flusher.stream(self._output, data)
 
+    def break_off(self, data: bytes) -> None:
+        """Send these last bytes, and close with the response unfinished."""
+        self.stream(data)
+        self._output.flush()
+        self.transport.close()
+
     def end_stream(self, data: bytes, tokens: int = 0) -> None:
         if tokens:
             self._output.count(tokens)
