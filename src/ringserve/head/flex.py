@@ -91,5 +91,8 @@ def unstarve(work: Work, served_s: float) -> None:
             session.state in (State.SPARE, *AWAITS_PREFILL) and session.sent == session.returned
         )
         is_starved = is_idle and max(session.silent_since, session.read_at) < served_s - STARVED_S
-        if session.is_flex and is_starved and tenant.sessions < MOST_PROMOTED:
+        may_go = session.is_flex and is_starved and tenant.sessions < MOST_PROMOTED
+        if may_go and (session.started or not session.tenant.is_at_its_limit):
+            others = (each for each in session.tenant.promoted if each.state is not State.CLOSED)
+            session.tenant.promoted = [*others, session]
             work.promote(session, tenant, served_s)

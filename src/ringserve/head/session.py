@@ -76,6 +76,8 @@ class Tenant:
     """When some of its prefill last left."""
     stuck_s: float = 0
     """For how long none of its new prompts could start."""
+    promoted: list["Session"] = field(default_factory=list)
+    """Flex sessions that have left it in a drain. They still count against its limits."""
 
     @property
     def is_slowed(self) -> bool:
@@ -84,11 +86,10 @@ class Tenant:
     @property
     def is_at_its_limit(self) -> bool:
         """Flex sessions are held to the tenant's limits as they start, so that none is refused."""
-        share = self.share
-        return (
-            0 < share.sessions <= len(self.started)
-            or 0 < share.cache_rows <= self.blocks * BLOCK_ROWS
-        )
+        away = [len(s.tokens) for s in self.promoted if not (s.state is State.CLOSED or s.rests)]
+        return 0 < self.share.sessions <= len(self.started) + len(
+            away
+        ) or 0 < self.share.cache_rows <= self.blocks * BLOCK_ROWS + sum(away)
 
 
 @dataclass(eq=False, slots=True)
