@@ -25,3 +25,17 @@ def test_flex_choices_are_exact_through_a_full_cache_losses_and_a_drain(
     ring.run_dry()
     for call in calls:
         assert call.answer["choices"] == ring.expected(call.body)["choices"]
+
+
+def test_requests_that_each_fill_their_tenant_s_limit_all_end_in_a_drain(
+    tiny, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(flex, "PATIENCE_S", 0.1)
+    monkeypatch.setattr(flex, "STARVED_S", 0)
+    ring = Joined(tiny, tmp_path, row_s=0.001, cache_rows=640)
+    body = {"prompt": ["a" * 100, "c"], "n": 2, "max_tokens": 20, "service_tier": "flex"}
+    calls = [ring.post(body | {"seed": seed}, sessions=4) for seed in range(3)]
+    ring.head.closing.assigned(1, leaving=True)
+    ring.run_dry()
+    for call in calls:
+        assert call.answer["choices"] == ring.expected(call.body)["choices"]

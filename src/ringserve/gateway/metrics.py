@@ -99,7 +99,7 @@ class _Page:
         yield _family(Gauges, "vllm:cache_config_info", "The KV cache.", by, caches)
         tallies = {(model,): tally for model, tally in self._models.items()}
         yield from _families("vllm:", MODEL_FIELDS, [MODEL], tallies)
-        ended = {}
+        ended: dict[tuple[str, str], int] = {}
         for model, tally in self._models.items():
             finished = {"stop": 0, "length": 0, **tally.finished, "abort": tally.cancelled}
             ended |= {(model, reason): count for reason, count in finished.items()}
