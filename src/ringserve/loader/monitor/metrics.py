@@ -1,17 +1,16 @@
 """Prometheus metrics for the loader, and for the agents and stages that report to it."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
-from typing import TypeVar
-
-from prometheus_client import PROCESS_COLLECTOR, generate_latest
-from prometheus_client.core import GaugeMetricFamily, Metric
+from collections.abc import Callable, Iterator
+from typing import Any, TypeVar
 
 from ringserve import __version__
 from ringserve.protocol.operator import LoadRow, NodeRow, RingRow, StageRow, Status
+from ringserve.system.metrics import Gauges, Metric, family, page
 
 T = TypeVar("T")
-Gauges = dict[str, tuple[str, Callable[[T], float]]]
+Labels = tuple[str, ...]
+Readings = dict[str, tuple[str, Callable[[T], float]]]
 
 
 def _failed(stage: StageRow) -> bool:
@@ -23,14 +22,14 @@ def _staged(ring: RingRow) -> int:
     return sum(ready == total for ready, total in ring.staged.values())
 
 
-LOAD: Gauges[LoadRow] = {
+LOAD: Readings[LoadRow] = {
     "serving": ("1 while the generation serves.", lambda load: load.state == "serving"),
     "placing": ("1 while it is being placed.", lambda load: load.state == "placing"),
     "draining": ("1 while it finishes its answers.", lambda load: load.state == "draining"),
     "held": ("1 while it is held as a canary.", lambda load: load.share is not None),
     "saved_time_seconds": ("When it was journaled.", lambda load: load.saved_at),
 }
-RING: Gauges[RingRow] = {
+RING: Readings[RingRow] = {
     "serving": ("1 from its first probe until it drains.", lambda ring: ring.state == "serving"),
     "healthy": ("1 while the ring can answer.", lambda ring: ring.healthy),
     "drained": ("1 while it is out for maintenance.", lambda ring: ring.drained),
@@ -54,14 +53,14 @@ RING: Gauges[RingRow] = {
     "mirrored_ratio": ("The running cache that the standby holds.", lambda ring: ring.mirrored),
     "recovering": ("1 while it moves or replays.", lambda ring: ring.activity is not None),
 }
-STAGE: Gauges[StageRow] = {
+STAGE: Readings[StageRow] = {
     "ready": ("1 while it has its weights and a lease.", lambda stage: stage.state == "ready"),
     "failed": ("1 if it hangs, or has not started since it failed.", _failed),
     "slow": ("1 while it is what slows its ring.", lambda stage: stage.slow),
     "busy_ratio": ("The recent share of time spent on batches.", lambda stage: stage.busy),
     "queued_rows": ("Rows that wait for the stage.", lambda stage: stage.queued_rows),
 }
-NODE: Gauges[NodeRow] = {
+NODE: Readings[NodeRow] = {
     "connected": ("1 while the loader hears from the node.", lambda node: node.connected),
     "drained": ("1 while it is out for maintenance.", lambda node: node.drained or node.may_be_off),
     "device_bytes": ("What its fullest device holds.", lambda node: node.device_bytes),
@@ -71,26 +70,15 @@ NODE: Gauges[NodeRow] = {
 
 def render(status: Status | None) -> bytes:
     """A loader that does not lead has no status, and reports only on itself."""
-    return generate_latest(_Page(status))
-
-
-class _Page:
-    def __init__(self, status: Status | None) -> None:
-        self._status = status
-
-    def collect(self) -> Iterable[Metric]:
-        status = self._status
-        yield _gauge("loader_leading", "1 for the loader that leads.", (), {(): bool(status)})
-        yield _gauge("loader_info", "The loader's version.", ("version",), {(__version__,): 1})
-        yield from PROCESS_COLLECTOR.collect()
-        if status:
-            yield from _cluster(status)
+    leading = _gauge("loader_leading", "1 for the loader that leads.", (), {(): bool(status)})
+    info = _gauge("loader_info", "The loader's version.", ("version",), {(__version__,): 1})
+    return page([leading, info, *(_cluster(status) if status else ())])
 
 
 def _cluster(status: Status) -> Iterator[Metric]:
     yield _gauge("loader_term", "Rises with each change of leader.", (), {(): status.term})
-    kinds: Counter[tuple[object, ...]] = Counter((problem.kind,) for problem in status.problems)
-    yield _gauge("problems", "The problems that `status` lists.", ("kind",), dict(kinds))
+    kinds = Counter((problem.kind,) for problem in status.problems)
+    yield _gauge("problems", "The problems that `status` lists.", ("kind",), kinds)
     notes = {(note.kind,): 1.0 for note in status.notes}
     yield _gauge("notes", "The notes that `status` shows.", ("kind",), notes)
     hosts = {(each.kind, each.subject): 1.0 for each in status.problems if each.subject}
@@ -112,19 +100,10 @@ def _cluster(status: Status) -> Iterator[Metric]:
     yield _gauge("node_info", "The node's version.", labels, dict.fromkeys(versions, 1))
 
 
-K = TypeVar("K", bound=tuple[object, ...])
+def _gauges(name: str, gauges: Readings[T], by: Labels, rows: dict[Any, T]) -> Iterator[Metric]:
+    for ending, (text, read) in gauges.items():
+        yield _gauge(f"{name}_{ending}", text, by, {key: read(row) for key, row in rows.items()})
 
 
-def _gauges(
-    subject: str, gauges: Gauges[T], labels: tuple[str, ...], rows: dict[K, T]
-) -> Iterator[Metric]:
-    for name, (text, read) in gauges.items():
-        values = {key: read(row) for key, row in rows.items()}
-        yield _gauge(f"{subject}_{name}", text, labels, values)
-
-
-def _gauge(name: str, text: str, labels: tuple[str, ...], values: dict[K, float]) -> Metric:
-    family = GaugeMetricFamily(f"ringserve_{name}", text, labels=labels)
-    for key, value in values.items():
-        family.add_metric([str(part) for part in key], value)
-    return family
+def _gauge(name: str, text: str, by: Labels, values: dict[Any, Any]) -> Metric:
+    return family(Gauges, f"ringserve_{name}", text, by, values)
