@@ -198,8 +198,8 @@ import sys
 from ringserve.cli import main
 from ringserve.gateway.answers import Answers, ApiError
 release = Answers._release
-codes = {"1": ["model_error"] * 3, "2": ["no_ring"] * 3, "3": ["stalled"]}
-codes["4"] = ["invalid_value"] * 3
+codes = {"1": ["model_error"] * 6, "2": ["no_ring"] * 3, "3": ["stalled"]}
+codes["4"] = ["invalid_value"] * 6
 def fail_late(self, now, request, draft):
     if left := codes.get(request.arrival.key.rpartition("_")[2]):
         self._announce(request)
