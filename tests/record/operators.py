@@ -186,11 +186,12 @@ def watch(cluster, stop):
         if (stages := cluster.titled("stage")) != last:
             cluster.note("stages", stages=(last := stages))
         if time.time() > measure_at:
-            measure_at, size = time.time() + 5, 0
+            measure_at, size, shared = time.time() + 5, 0, 0
             for pid in {pid for node in list(cluster.nodes.values()) for pid in node.family()}:
                 with suppress(psutil.Error):
-                    size += psutil.Process(pid).memory_info().rss
-            cluster.note("memory", bytes=size)
+                    memory = psutil.Process(pid).memory_info()
+                    size, shared = size + memory.rss, shared + memory.shared
+            cluster.note("memory", bytes=size, private=size - shared)
 
 
 def settle(cluster, planned=None):
