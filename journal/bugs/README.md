@@ -148,6 +148,7 @@ and not all of those have an entry.
 ## The store and its leader
 
 - [Accepting a clock's gap later looked like a restored backup](store/accepted-clock-gap-faked-a-restore.md)
+- [A node that was away during `recover` stopped the loader when it returned](store/recovery-kept-the-era.md)
 - [A backup halted again after its recovery](store/recovered-backup-halts-again.md)
 - [Two loaders on a database's first image took turns for ever](store/two-loaders-on-a-first-disk-take-turns.md)
 - [The check for an archiver missed one, and refused a safe quorum](store/archiver-check-misjudges.md)

@@ -2,10 +2,15 @@
 
 import asyncio
 import shutil
-from contextlib import AsyncExitStack, asynccontextmanager
+import time
+from contextlib import AsyncExitStack, asynccontextmanager, closing
 
 import uvloop
 
+from ringserve.loader.instructions import Commit
+from ringserve.loader.journal import stored
+from ringserve.loader.journal.commits import ToLog
+from ringserve.loader.journal.records import Entry, Recovery
 from ringserve.log.holder import Holder
 from ringserve.log.holders import LOADER
 from ringserve.log.store import create
@@ -13,6 +18,7 @@ from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
+from ringserve.system.worker import Worker
 from tests.log.stores import CLUSTER_ID, running
 
 PATIENCE_S = 30
@@ -27,6 +33,15 @@ async def until(holds):
 
 async def payloads(store, stream="journal"):
     return [record.payload async for page in store.reader.pages(stream, 0) for record in page]
+
+
+async def save_recovery(writer, folder):
+    """Save it as a loader does, and return the record's payload."""
+    entries = (Entry(1, 0, Recovery(time.time(), (), ())),)
+    with closing(Worker(lambda: None)) as files:
+        await ToLog(writer, [], folder, files).save(Commit(entries, None))
+    await writer.prove()
+    return stored.encode(entries)
 
 
 async def end(task):

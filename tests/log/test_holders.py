@@ -13,7 +13,7 @@ from ringserve.log.holders import LOADER, choose
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
 from ringserve.system import clock
-from tests.log.network import held_by, lead, payloads, scene, until
+from tests.log.network import held_by, lead, payloads, save_recovery, scene, until
 
 
 async def with_history(net, *names):
@@ -195,6 +195,28 @@ async def test_with_every_copy_gone_only_giving_up_starts_a_log(net):
             except StoreError:
                 await store.resign()
         assert await payloads(store) == [b"recovered"]
+
+
+@scene
+async def test_a_recovery_gives_up_the_later_copy_of_a_holder_that_is_away(net):
+    await with_history(net, "a", "b", "c")
+    await net.kill("a", "b")
+    shutil.rmtree(net.folder / "loader.old")
+    snapshots = [net.snapshot(name) for name in ("loader", "a", "b")]
+    net.start("a")
+    async with net.leader() as (_, writer):
+        await writer.append("journal", b"lost")
+    await net.kill("a", "c")
+    for put_back in snapshots:
+        put_back()
+    net.start("a", "b")
+    async with net.leader() as (_, writer):
+        recovery = await save_recovery(writer, net.disk)
+    await net.kill("b")  # So nothing is confirmed until the third holder has taken this log.
+    net.start("c")
+    async with net.leader() as (store, writer):
+        await writer.append("journal", b"after")
+        assert await payloads(store) == [b"first", b"second", recovery, b"after"]
 
 
 @scene

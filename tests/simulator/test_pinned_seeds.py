@@ -1,4 +1,4 @@
-"""Seeds that once failed. Each has an entry in `journal/bugs/loads`."""
+"""Seeds that once failed. Each has an entry in `journal/bugs`."""
 
 import pytest
 
@@ -21,3 +21,7 @@ def test_the_abort_of_a_canary_whose_promotion_was_lost_counts_as_its_unload(tmp
 
 def test_an_unload_counts_though_its_loader_died_before_it_answered(tmp_path):
     assert not simulate(725465692266, write_models(tmp_path)).failure
+
+
+def test_a_node_that_returns_after_a_recovery_with_word_of_a_lost_record_stops_nothing(tmp_path):
+    assert not simulate(192281700438, write_models(tmp_path)).failure

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from ringserve.loader.journal.records import Entry, NodeRole
+from ringserve.loader.journal.records import Entry, NodeRole, Recovery
 
 
 @dataclass(frozen=True)
@@ -12,6 +12,11 @@ class Commit:
     entries: tuple[Entry, ...]
     snapshot: bytes | None
     """The state after `entries`, when one is due."""
+
+    @property
+    def recovered_at(self) -> int:
+        """The Unix time of a recovery among the entries, or 0. It needs a new era of the log."""
+        return next((int(e.record.at) for e in self.entries if isinstance(e.record, Recovery)), 0)
 
 
 @dataclass(frozen=True)

@@ -34,6 +34,7 @@ class Pending:
     stream: Stream
     payload: bytes
     release: int
+    recovered_at: int
     saved: asyncio.Future[Record] = field(default_factory=_future)
     """The record is synced on the loader's own disk."""
     confirmed: asyncio.Future[Record] = field(default_factory=_future)
@@ -83,17 +84,20 @@ class Writer:
         """Return the record once it is confirmed."""
         return await self.submit(stream, payload, release).confirmed
 
-    def submit(self, stream: Stream, payload: bytes, release: int = 0) -> Pending:
+    def submit(
+        self, stream: Stream, payload: bytes, release: int = 0, recovered_at: int = 0
+    ) -> Pending:
         """Append now. Each stream's records keep the order of these calls.
 
         `release` declares the stream's records before that index obsolete. It never reaches this
-        record, so a larger number releases exactly those before it.
+        record, so a larger number releases exactly those before it. With `recovered_at`, a Unix
+        time, a new era begins in the same commit.
         """
         if self._error:
             raise self._error
         if len(payload) > MAX_PAYLOAD_BYTES:
             raise FullError(f"a record may have at most {MAX_PAYLOAD_BYTES >> 20} MiB")
-        pending = Pending(stream, payload, release)
+        pending = Pending(stream, payload, release, recovered_at)
         if stream not in BULK:
             self._urgent.append(pending)
             self._last_urgent = pending
@@ -146,6 +150,8 @@ class Writer:
         queue = self._urgent or self._bulk
         while queue and size < PAGE_BYTES:
             pending = queue.popleft()
+            if pending.recovered_at:
+                records.append(after := self.outline.new_era(after, pending.recovered_at))
             after = after.followed_by(self.term, pending.stream, pending.payload, pending.release)
             pending.record = after
             records.append(after)

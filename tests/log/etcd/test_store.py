@@ -19,6 +19,7 @@ from ringserve.protocol.cluster import Settings
 from ringserve.protocol.link import bind, serve
 from ringserve.system.errors import RingserveError
 from tests.log.etcd.members import ALL
+from tests.log.network import save_recovery
 from tests.log.stores import CLUSTER_ID, identity, running
 
 pytestmark = pytest.mark.slow
@@ -325,6 +326,29 @@ async def recovers_from_the_latest_copy(loaders, old_disks):
 async def test_a_lost_etcd_waits_for_recover_and_goes_on_from_the_latest_copy(loaders, _):
     await loaders.append(b"one")
     await recovers_from_the_latest_copy(loaders, [None] * 3)
+
+
+@scene
+async def test_a_recovery_gives_up_the_later_copy_of_a_loader_that_is_away(loaders, _):
+    members, (*others, away) = loaders.members, loaders.all
+    await loaders.append(b"one")
+    for loader in loaders.all:
+        await loader.has([b"one"])
+    for loader in others:
+        await loader.stop()
+    old_disks = list(map(members.copy_disk, ALL))
+    await loaders.append(b"lost")
+    await away.stop()
+    members.kill(*ALL)
+    for member in ALL:
+        members.put_back(member, old_disks[member])
+    members.start(*ALL)
+    for loader in others:
+        loader.start()
+    leader = await loaders.leader()
+    recovery = await save_recovery(leader.writer, leader.folder)
+    away.start()
+    await away.has([b"one", recovery])
 
 
 @scene

@@ -27,7 +27,8 @@ class ToLog:
         """Return the newest confirmed index, or None if only the loader's disk has the commit."""
         writer = self._writer
         if commit.entries:
-            record = await writer.submit("journal", stored.encode(commit.entries)).saved
+            payload = stored.encode(commit.entries)
+            record = await writer.submit("journal", payload, 0, commit.recovered_at).saved
             if not self._has_saved:  # Or a restart would halt again after an unconfirmed recovery.
                 self._has_saved = True
                 await self._files.call(partial(stored.clear_beside, self._folder, stored.BACKUP))

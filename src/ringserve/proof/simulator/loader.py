@@ -229,7 +229,8 @@ class Loader(Process):
         log, lead, store, head = self.log, self.log.lead, self._store, None
         if leader.has_log and lead:
             if commit.entries:
-                self._journaled = append = log.submit("journal", stored.encode(commit.entries))
+                payload = stored.encode(commit.entries)
+                self._journaled = append = log.submit("journal", payload, 0, commit.recovered_at)
                 yield lambda: append.is_within(lead.saved)
                 store.is_backup = False
             assert self._journaled

@@ -31,7 +31,8 @@ Task = Generator[Condition, None, None]
 class Append:
     stream: Stream
     payload: bytes
-    release: int = 0
+    release: int
+    recovered_at: int
     record: Record | None = None
 
     def is_within(self, index: int) -> bool:
@@ -78,8 +79,10 @@ class Lone:
         self._tasks[task] = lambda: True
         self.wake()
 
-    def submit(self, stream: Stream, payload: bytes, release: int = 0) -> Append:
-        self._queue.append(append := Append(stream, payload, release))
+    def submit(
+        self, stream: Stream, payload: bytes, release: int = 0, recovered_at: int = 0
+    ) -> Append:
+        self._queue.append(append := Append(stream, payload, release, recovered_at))
         self.wake()
         return append
 
@@ -95,11 +98,15 @@ class Lone:
         assert self.lead
         taken = [each for each in self._queue if each.stream == "journal"] or self._queue
         self._queue = [each for each in self._queue if each not in taken]
+        records = []
         for each in taken:
+            if each.recovered_at:
+                records.append(last := self.lead.outline.new_era(last, each.recovered_at))
             last = each.record = last.followed_by(
                 self.lead.term, each.stream, each.payload, each.release
             )
-        return [each.record for each in taken if each.record]
+            records.append(last)
+        return records
 
     def accept(self, end: End, hello: Hello) -> None:
         name = f"{hello.role} {hello.name}"
