@@ -120,6 +120,7 @@ and not all of those have an entry.
 - [A resend to a load that was rolled back got 429 from a gateway that had not heard](loads/rolled-back-resend-gets-429.md)
 - [Conversations with the same opening cross to or from a canary together (open)](loads/same-opening-crosses-a-canary.md)
 - [A second failed load brought rejected weights back](loads/second-failure-restores-rejected-weights.md)
+- [The checker missed that a ring had returned, since a lost host kept its old stage](loads/checker-missed-a-returned-ring.md)
 - [The simulator blamed a failed load for what an unload did](loads/simulator-blames-a-failure-for-an-unload.md)
 - [A host that recovers after a load can get a stage of a ring that does not name it](loads/freed-host-joins-a-ring-unplanned.md)
 - [A standby's failed read failed a later load of the same weights](loads/stale-failed-read-fails-a-load.md)

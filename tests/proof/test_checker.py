@@ -490,6 +490,24 @@ def test_a_ring_returns_only_on_a_standby_that_could_have_relieved_its_host(
     assert ((3, "misplaced stage") not in rules(honest)) == is_allowed
 
 
+@pytest.mark.parametrize(
+    ("hosts", "returned", "is_allowed"),
+    [("h2 h4", "east", True), ("h5 h4", "east", False), ("h2 h4", "west", False)],
+)
+def test_a_ring_may_return_while_its_lost_host_still_has_the_retired_stage(
+    honest, models, hosts, returned, is_allowed
+):
+    later = (ring("west", hosts, 4, standby="h3"),)
+    honest["swap"] = LoadCommand(20, 30, models[1], later, 3, False, "it failed")
+    honest["fault"] = Fault(21, 40, "pause", "agent", "h2")
+    honest["meanwhile"] = Processes(25, NEW[1:])
+    stages = replace(NEW[0], pid=30), MOVED[1]
+    honest["returning"] = Processes(31, (*stages, NEW[1]), returned=((2, returned),))
+    honest["late list"] = Processes(50, stages)
+    broken = rules(honest) & {(3, "misplaced stage"), (3, "duplicate stage")}
+    assert len(broken) == (0 if is_allowed else 2)
+
+
 def test_a_load_that_failed_leaves_the_good_one_whole(honest, models):
     both = (*RINGS, ring("west", "h3", 4))
     honest["load 2"] = replace(honest["load 2"], rings=both)

@@ -25,3 +25,7 @@ def test_an_unload_counts_though_its_loader_died_before_it_answered(tmp_path):
 
 def test_a_node_that_returns_after_a_recovery_with_word_of_a_lost_record_stops_nothing(tmp_path):
     assert not simulate(192281700438, write_models(tmp_path)).failure
+
+
+def test_a_ring_returns_on_a_standby_while_its_lost_host_has_yet_to_stop_it(tmp_path):
+    assert not simulate(192281701950, write_models(tmp_path)).failure

@@ -147,6 +147,8 @@ class Processes(Struct, frozen=True, tag=True):
     """The hosts that the list covers, if not all."""
     took_s: float = 0
     """How long listing them took. The list may include changes within that time."""
+    returned: tuple[tuple[int, str], ...] = ()
+    """The generations and rings that run again after being retired, if the lister can tell."""
 
 
 class Fault(Struct, frozen=True, tag=True):

@@ -123,13 +123,13 @@ class Facts:
 
     @cached_property
     def _returned_at(self) -> dict[tuple[int, str], float]:
-        """For a generation and ring: when it was first listed again, after a list without it."""
+        """For a generation and ring: when it was first listed as returned, or after being gone."""
         gone: set[tuple[int, str]] = set()
         before: set[tuple[int, str]] = set()
         returned: dict[tuple[int, str], float] = {}
         for listing in (each for each in self.lists if each.hosts is None):
             present = {(stage.generation, stage.ring) for stage in listing.stages}
-            returned = dict.fromkeys(present & gone, listing.at) | returned
+            returned = dict.fromkeys(present & {*gone, *listing.returned}, listing.at) | returned
             gone, before = gone | (before - present), present
         return returned
 

@@ -284,7 +284,7 @@ class Agent(Process):
             replace(each, pid=stage.listed.pid) == stage.listed for each in self._site.stages
         )
         if self.listed or (self._site.limits.is_joined(self.name, self.machine) and not has_twin):
-            self._site.stages[stage.listed] = None
+            self._site.stages[stage.listed] = ring
             self._site.list_processes()
         if not self.listed:  # The loader still uses this machine, so the checker must see a move.
             self.world.after(0.001, partial(self._unlist, stage))

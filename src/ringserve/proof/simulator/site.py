@@ -16,7 +16,7 @@ from ringserve.proof.simulator.usage import Usage
 from ringserve.proof.simulator.world import Action, World
 from ringserve.protocol.cluster import Role
 from ringserve.protocol.control import Assignment, Join, Load
-from ringserve.protocol.fence import RingId
+from ringserve.protocol.fence import RETURNED, RingId
 from ringserve.protocol.handshake import WIRE_VERSION, Hello, Purpose
 from ringserve.weights.choices import Miss
 
@@ -41,7 +41,7 @@ class Site:
     """The bytes of every whole block that each stage has made."""
     sizes: Sizes | None = None
     """The sizes of devices and layers, or None if device memory is unlimited."""
-    stages: dict[StageProcess, None] = field(default_factory=dict)
+    stages: dict[StageProcess, RingId] = field(default_factory=dict)
     images: dict[str, Images] = field(default_factory=dict)
     """What the newest agent on each machine holds as a standby."""
     confirmed: dict[str, Assignment | None] = field(default_factory=dict)
@@ -77,4 +77,5 @@ class Site:
         history = self.world.history
         if history and isinstance(last := history[-1], Processes) and last.at == self.world.now:
             history.pop()
-        history.append(Processes(self.world.now, tuple(self.stages)))
+        back = [(s.generation, s.ring) for s, ring in self.stages.items() if RETURNED in ring.ring]
+        history.append(Processes(self.world.now, tuple(self.stages), returned=tuple(back)))
