@@ -174,6 +174,22 @@ def test_recover_gives_up_the_missing_copies_only_for_what_the_operator_was_show
     assert world.placed() == placed
 
 
+@pytest.mark.parametrize("start_empty", [False, True])
+def test_a_recover_that_is_sent_again_gives_up_no_holder_that_was_present_at_first(start_empty):
+    world, _ = loaded()
+    world.set_up(False, "h3")
+    restart_with_no_log(world)
+    offer = world.ask(op.GetOffer())
+    request = op.Recover(offer.version, start_empty=start_empty, absent=offer.absent)
+    world.set_up(False, "h2", "h4")
+    restart_with_no_log(world)
+    world.core.fleet.awaited_copies = "agent h3", "agent h4"
+    assert "copies on agent h4 have gone" in why(world.ask(request)) and not world.has_log
+    world.set_up(True, "h4")
+    world.run(2)
+    assert world.ask(request) == op.Done() and world.core.sure
+
+
 def test_a_recovery_ends_the_halt_before_any_node_has_a_copy_and_commands_only_after_that():
     world, _ = loaded()
     world.lose_journal()

@@ -84,8 +84,8 @@ def run(args: argparse.Namespace) -> None:
         _confirm()
     signed = changes.change(args)
     plan = given[0] if given else None
-    nodes, old_gateways = (offer.gateways, offer.agents), named[0] or ()
-    client.call(Recover(offer.version, *nodes, bool(given), plan, old_gateways, **signed), Done)
+    agreed = offer.gateways, offer.agents, bool(given), plan, named[0] or (), offer.absent
+    client.call(Recover(offer.version, *agreed, **signed), Done)
     return _finish(client, args, given, [load.generation for load in offer.loads])
 
 

@@ -324,6 +324,8 @@ class Recover(Change, frozen=True):
     """That plan. Nothing is retired for one that could not serve."""
     old_gateways: tuple[str, ...] = ()
     """Names that the operator gave. Another machine may have had them before the halt."""
+    absent: tuple[str, ...] | None = None
+    """As in the offer. No other node's copy is given up for being out of contact."""
 
 
 class Backup(Struct, frozen=True, tag=True):

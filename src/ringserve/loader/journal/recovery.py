@@ -196,6 +196,12 @@ def check(review: Review, request: operator.Recover) -> operator.Offer:
     """Raise what would make the recovery other than the operator expects, and change nothing."""
     offered = offer(review, request)
     guard(review, request)
+    gone = set() if request.absent is None else set(offered.absent).difference(request.absent)
+    if holders := ", ".join(sorted(gone.intersection(review.fleet.awaited_copies))):
+        raise RingserveError(
+            f"the log's copies on {holders} have gone out of reach since `recover` began, and are "
+            "not given up; start those nodes, and run it again"
+        )
     if request.plan:
         _check_plan(review, request.plan, offered)
     if request.start_empty:

@@ -110,7 +110,8 @@ class Recoveries:
             self._look_later()
         else:
             recovered = partial(self._recovered, offer, self._world.now, set(operator.generations))
-            operator.ask(say.Recover(offer.version, start_empty=bool(offer.later)), recovered)
+            recover = say.Recover(offer.version, start_empty=bool(offer.later), absent=offer.absent)
+            operator.ask(recover, recovered)
 
     def _recovered(
         self, offer: say.Offer, began_at: float, earlier: set[int], answer: say.Answer
