@@ -2,6 +2,7 @@
 
 import pytest
 
+from ringserve.loader.journal import handover
 from ringserve.log.holders import LOADER
 from ringserve.protocol import operator as op
 from tests.loader.losses import ON_H1, loaded
@@ -101,6 +102,18 @@ def test_unload_succeeds_with_no_copy_and_is_never_undone(has_started, disk):
     assert world.core.sure and world.states() == {1: "retired"} and world.placed() == set()
     unloads = [e.by for e in world.ask(op.GetHistory()).events if e.action == "unload"]
     assert unloads == (["ann"] if disk == "kept" else [])
+
+
+def test_a_standby_s_unload_gets_into_the_history_though_a_node_told_the_leader_first():
+    world, _ = loaded()
+    restart_with_no_log(world)
+    assert not world.ask(op.Unload(1, by="ann")).has_copy
+    (unload,) = handover.due(world.pending).values()
+    lose_the_loaders_disk(world)
+    world.run(6)
+    assert world.states() == {1: "retired"}
+    assert all(handover.confirms(world.ask(unload)) for _ in range(2))
+    assert [e.by for e in world.ask(op.GetHistory()).events if e.action == "unload"] == ["ann"]
 
 
 def test_an_unload_beside_the_log_outlives_restarts_and_reaches_a_host_that_joins_later():

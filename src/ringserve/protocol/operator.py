@@ -159,6 +159,8 @@ class Unload(Change, frozen=True):
     """Retire a generation at once, whatever its state: `Unloaded`."""
 
     generation: int
+    must_note: bool = False
+    """The history must have the unload, even if a node's tombstone has retired the generation."""
 
 
 class Unloaded(Struct, frozen=True, tag=True):

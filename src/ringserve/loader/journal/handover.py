@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 
 
 def due(pending: list[Event]) -> dict[Event, Unload]:
-    return {e: Unload(e.generation, by=e.by, reason=e.reason) for e in pending if e.generation}
+    return {e: Unload(n, True, by=e.by, reason=e.reason) for e in pending if (n := e.generation)}
 
 
 def confirms(reply: LoaderToOperator) -> bool:

@@ -39,10 +39,8 @@ def unload(review: Review, request: operator.Unload) -> operator.Unloaded | oper
     generation = request.generation
     if not review.state.tombstones.covers_generation(generation):
         guard(review, request, generation)
-    loads.unload(review, replace(request, if_generation=None))
     # This may not be the latest log, in which the generation may still be a way back.
-    if not any(e.action == "unload" and e.generation == generation for e in review.state.events):
-        generations.note(review, request, "unload", generation)
+    loads.unload(review, replace(request, if_generation=None, must_note=True))
 
     def has_obeyed(node: Node) -> bool:
         knows = node.known is not None and node.known.tombstones.covers_generation(generation)

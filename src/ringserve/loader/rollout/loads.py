@@ -518,6 +518,10 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
         models.guard(state, request, load.lineage if load else None)
         retire(review, generation)
         note(review, request, "unload", generation)
+    elif request.must_note and ("unload", generation) not in (
+        (each.action, each.generation) for each in state.events
+    ):
+        note(review, request, "unload", generation)
     return _unloaded(review, generation)
 
 
