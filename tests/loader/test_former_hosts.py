@@ -187,3 +187,13 @@ def test_nor_for_standing_in_within_another_generation_of_its_ring():
     lose(world, "h1", 20)
     assert set(world["h2"].running().values()) == {"a"}
     assert world.core.state.live[2].rings["east"].ring.standby == ()
+
+
+def test_a_stand_in_of_another_generation_is_no_spare_while_its_own_ring_still_uses_it():
+    world = World("h1 h2 h3")
+    world.load(plan("a", {"west": "h2"}, "h1"))
+    world.load(plan("b", {"east": "h1", "west": "h2"}, "h3"), share=0.5)
+    world.set_up(False, "h3")
+    lose(world, "h2", 20)
+    on_h1 = {(each.generation, each.ring) for each in world["h1"].running()}
+    assert on_h1 == {(1, "west"), (2, "east")}

@@ -25,17 +25,20 @@ class Spares:
     def __init__(self, state: "State") -> None:
         self._state = state
         self._written: dict[tuple[int, str], Ring] = {}
+        placed: dict[tuple[int, str], Ring] = {}
         for number, live in state.live.items():
             wanted = (each for each in state.intent(live).wanted() if each.generation == number)
             for target in (live.target, *wanted):
                 self._written |= {(number, ring.name): ring for ring in _written_rings(target)}
+                placed |= {(number, ring.name): ring for ring in target.plan.rings}
         moved = {*state.given_up, *map(state.replaced.get, state.given_up)}
         self.named = [
             (host, state.live[number], ring)
             for (number, _), ring in (self._written.items() if moved else ())
             for host in filter(moved.__contains__, ring.hosts + ring.standby)
+            if host in state.given_up or host not in placed.get((number, ring.name), ring).hosts
         ]
-        """Those hosts, with each load and written ring that names them."""
+        """Those hosts, with each load and written ring that names them and can spare them."""
 
     def of(self, ring: LiveRing) -> tuple[str, ...]:
         """Its standbys, with those that are in use."""
