@@ -220,6 +220,16 @@ def test_the_next_load_does_not_wait_for_a_rollback_that_has_ended_unserved():
     assert world.answer(waiting) == op.Settled(6)
 
 
+def test_a_replace_that_has_nothing_to_move_still_cancels_a_waiting_load_on_the_old_host():
+    world = with_a_slow_load()
+    assert world.ask(op.Replace("h2", "h3")) == op.Done()
+    waiting = world.begin(op.Wait(begin(world, plan("c", PAIR), next=True).generation))
+    assert world.ask(op.Replace("h2", "h3")) == op.Done()
+    world["h1"].slow_starts.clear()
+    world.run(5)
+    assert not world["h2"].running() and "h2 was replaced" in why(world.answer(waiting))
+
+
 def test_a_load_that_waits_puts_no_stage_on_a_host_that_was_replaced_meanwhile():
     world = with_a_slow_load()
     waiting = world.begin(op.Wait(begin(world, plan("c", PAIR), next=True).generation))

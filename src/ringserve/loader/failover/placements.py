@@ -175,7 +175,7 @@ def replace_host(review: Review, request: operator.Replace, begun: bool) -> Done
             begin(review, request, ring, hosts)
         if old in state.given_up:
             dismiss(review, old)
-    if concerned:
+    if concerned or not begun:
         _end_queued_loads(review, old)
     if not request.wait:
         return Done()
