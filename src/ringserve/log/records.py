@@ -97,11 +97,6 @@ class Outline:
         if record.stream == "log":
             self.own.append(record)
 
-    def new_era(self, last: Record, unix_time: int) -> Record:
-        """The record after `last` that gives up every other history. The holders stay."""
-        era = max(unix_time, last.era + 1)
-        return last.followed_by(last.term, "log", self.own[-1].payload, era=era)
-
     def at(self, index: int) -> Record:
         """The last of the log's own records up to this index."""
         return self.own[bisect_right(self.own, index, key=lambda record: record.index) - 1]

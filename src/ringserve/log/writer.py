@@ -28,17 +28,33 @@ def _future() -> asyncio.Future[Record]:
 
 
 @dataclass(eq=False)
-class Pending:
-    """An append. Cancelling a wait for it does not withdraw it."""
-
+class Append:
     stream: Stream
     payload: bytes
-    release: int
-    recovered_at: int
+    release: int = 0
+    recovered_at: int = 0
+    record: Record = field(default_factory=Record)
+
+    def follow(self, last: Record, outline: Outline) -> list[Record]:
+        """Make its records, in the outline's last term. A new era keeps the holders."""
+        own, records = outline.own[-1], []
+        if self.recovered_at:
+            era = max(self.recovered_at, last.era + 1)
+            records.append(last := last.followed_by(own.term, "log", own.payload, era=era))
+        self.record = last.followed_by(own.term, self.stream, self.payload, self.release)
+        return [*records, self.record]
+
+    def is_within(self, index: int) -> bool:
+        return 0 < self.record.index <= index
+
+
+@dataclass(eq=False)
+class Pending(Append):
+    """Cancelling a wait for it does not withdraw it."""
+
     saved: asyncio.Future[Record] = field(default_factory=_future)
     """The record is synced on the loader's own disk."""
     confirmed: asyncio.Future[Record] = field(default_factory=_future)
-    record: Record = field(default_factory=Record)
 
     @property
     def size(self) -> int:
@@ -150,18 +166,15 @@ class Writer:
         queue = self._urgent or self._bulk
         while queue and size < PAGE_BYTES:
             pending = queue.popleft()
-            if pending.recovered_at:
-                records.append(after := self.outline.new_era(after, pending.recovered_at))
-            after = after.followed_by(self.term, pending.stream, pending.payload, pending.release)
-            pending.record = after
-            records.append(after)
+            records += pending.follow(after, self.outline)
+            after = pending.record
             size += pending.size
             self._unsaved.append(pending)
             self._unconfirmed.append(pending)
         return records
 
     def saved(self, index: int) -> None:
-        while self._unsaved and self._unsaved[0].record.index <= index:
+        while self._unsaved and self._unsaved[0].is_within(index):
             pending = self._unsaved.popleft()
             if not pending.saved.done():
                 pending.saved.set_result(pending.record)
@@ -171,7 +184,7 @@ class Writer:
         self.position = position
         self.outline.last = max(self.outline.last, position.index)
         self.saved(position.index)
-        while self._unconfirmed and self._unconfirmed[0].record.index <= position.index:
+        while self._unconfirmed and self._unconfirmed[0].is_within(position.index):
             pending = self._unconfirmed.popleft()
             self._bulk_bytes -= pending.size * (pending.stream in BULK)
             if not pending.confirmed.done():

@@ -22,6 +22,7 @@ from ringserve.gateway.instructions import Passed, Text
 from ringserve.loader import ledger_view
 from ringserve.loader.core import Loader as Core
 from ringserve.log.holders import LOADER
+from ringserve.log.writer import Append
 from ringserve.proof.check.usage import rows_by_layer
 from ringserve.proof.history import StageUsage, UsageReport
 from ringserve.proof.simulator.agent import Agent
@@ -282,10 +283,9 @@ class Books:
         history, finished = self._history, self._share(core)
         exports, self._exports = self._exports, {}
         if draft := history.draft():
-            parts = [loader.log.submit("usage", *part) for part in draft.parts()]
+            parts = [loader.log.submit(Append("usage", *part)) for part in draft.parts()]
             yield loader.log.confirming(parts[-1])
             first, last = parts[0].record, parts[-1].record
-            assert first and last
             if core is not self._core:
                 return
             history.confirm(draft, first.index, last.index, last.digest)

@@ -15,8 +15,9 @@ from ringserve.loader.shell import HOLDERS_S
 from ringserve.log.election import POLL_S, Lead, Standby
 from ringserve.log.holders import LOADER
 from ringserve.log.records import Record, Stream
+from ringserve.log.writer import Append
 from ringserve.proof.simulator.audit import AuditedLoader
-from ringserve.proof.simulator.lone import Append, Lone, Task
+from ringserve.proof.simulator.lone import Lone, Task
 from ringserve.proof.simulator.network import Dialler, End
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.store import Store
@@ -163,7 +164,8 @@ class Loader(Process):
             if following.keys:
                 batch = following
                 keys |= {key.request: key for key in batch.keys}
-                yield self.log.confirming(self.log.submit("keys", msgspec.msgpack.encode(batch)))
+                append = Append("keys", msgspec.msgpack.encode(batch))
+                yield self.log.confirming(self.log.submit(append))
             for (_, bind, end), answer in zip(asked, answers, strict=True) if leader.sure else ():
                 reached = self.world.reached
                 reached["key refused after a recovery"] += bool(answer.refusal)
@@ -229,8 +231,8 @@ class Loader(Process):
         log, lead, store, head = self.log, self.log.lead, self._store, None
         if leader.has_log and lead:
             if commit.entries:
-                payload = stored.encode(commit.entries)
-                self._journaled = append = log.submit("journal", payload, 0, commit.recovered_at)
+                append = Append("journal", stored.encode(commit.entries), 0, commit.recovered_at)
+                self._journaled = log.submit(append)
                 yield lambda: append.is_within(lead.saved)
                 store.is_backup = False
             assert self._journaled

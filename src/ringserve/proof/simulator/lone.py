@@ -1,7 +1,6 @@
 """The shell of a lone store's real cores, as in `log.lone`. Generators stand for its tasks."""
 
 from collections.abc import Callable, Generator
-from dataclasses import dataclass
 from functools import partial
 from random import Random
 
@@ -12,10 +11,11 @@ from ringserve.log.lead import Lead
 from ringserve.log.messages import Idle
 from ringserve.log.peers import Peer, Peers
 from ringserve.log.problems import ANY_NODE
-from ringserve.log.records import Record, Stream
+from ringserve.log.records import Record
 from ringserve.log.seals import Seals
 from ringserve.log.start import Start
 from ringserve.log.store import IDLE_S
+from ringserve.log.writer import Append
 from ringserve.proof.simulator.network import End
 from ringserve.proof.simulator.store import Store
 from ringserve.proof.simulator.world import EPOCH_S, Process
@@ -25,18 +25,6 @@ TICK_S = 0.1
 Condition = Callable[[], object]
 Task = Generator[Condition, None, None]
 """A coroutine that yields each condition it waits for. It is dropped when the term ends."""
-
-
-@dataclass
-class Append:
-    stream: Stream
-    payload: bytes
-    release: int
-    recovered_at: int
-    record: Record | None = None
-
-    def is_within(self, index: int) -> bool:
-        return self.record is not None and self.record.index <= index
 
 
 class Lone:
@@ -79,10 +67,8 @@ class Lone:
         self._tasks[task] = lambda: True
         self.wake()
 
-    def submit(
-        self, stream: Stream, payload: bytes, release: int = 0, recovered_at: int = 0
-    ) -> Append:
-        self._queue.append(append := Append(stream, payload, release, recovered_at))
+    def submit(self, append: Append) -> Append:
+        self._queue.append(append)
         self.wake()
         return append
 
@@ -100,12 +86,8 @@ class Lone:
         self._queue = [each for each in self._queue if each not in taken]
         records = []
         for each in taken:
-            if each.recovered_at:
-                records.append(last := self.lead.outline.new_era(last, each.recovered_at))
-            last = each.record = last.followed_by(
-                self.lead.term, each.stream, each.payload, each.release
-            )
-            records.append(last)
+            records += each.follow(last, self.lead.outline)
+            last = each.record
         return records
 
     def accept(self, end: End, hello: Hello) -> None:
