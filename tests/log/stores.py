@@ -20,6 +20,12 @@ def identity(folder, role="loader", name="loader"):
     return Identity(Cluster(folder), role, name)
 
 
+async def next_page(reader, stream, after):
+    while not (page := await reader.read(stream, after)):
+        await asyncio.sleep(0.05)
+    return page
+
+
 @asynccontextmanager
 async def running(loader, location, state_dir):
     store = open_store(loader, location, state_dir)

@@ -9,7 +9,7 @@ from ringserve.log.errors import DeposedError, FullError
 from ringserve.log.reader import Reader
 from ringserve.log.store import create
 from ringserve.system.errors import RingserveError
-from tests.log.stores import CLUSTER_ID, one_disk
+from tests.log.stores import CLUSTER_ID, next_page, one_disk
 
 
 async def payloads(reader, stream, after=0):
@@ -65,7 +65,7 @@ def test_another_process_can_wait_for_a_record(tmp_path):
     async def scene():
         async with one_disk(tmp_path) as (store, writer):
             reader = Reader.beside_loader(store.copy_location, CLUSTER_ID)
-            waiting = asyncio.create_task(reader.wait("usage", 0))
+            waiting = asyncio.create_task(next_page(reader, "usage", 0))
             record = await writer.append("usage", b"totals")
             assert await waiting == [record]
             reader.close()

@@ -16,6 +16,7 @@ from ringserve.system import sql_worker
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import Database
 from tests.log.network import Network, end, held_by, lead, payloads, play, until
+from tests.log.stores import next_page
 from tests.postgres import Postgres
 
 
@@ -48,14 +49,14 @@ def test_a_standby_reads_along_and_takes_over_when_the_leader_resigns(tmp_path, 
     async def test(first, writer, second):
         excuses = []
         standing = asyncio.create_task(second.stand(excuses.append))
-        assert (await second.reader.wait("journal", 0))[0].payload == b"first"
+        assert (await next_page(second.reader, "journal", 0))[0].payload == b"first"
         await until(lambda: len(excuses) > 15)
         assert not standing.done() and excuses[-1] == "is a standby, and one leads"
         await end(standing)
         await first.resign()
         first.drop_links()
         record = await (await lead_at_last(second)).append("journal", b"second")
-        assert await first.reader.wait("journal", record.index - 1) == [record]
+        assert await next_page(first.reader, "journal", record.index - 1) == [record]
         assert await payloads(first) == [b"first", b"second"]
 
     with_two_loaders(tmp_path, postgres.database(), test)

@@ -1,6 +1,5 @@
 """Reads the confirmed records of one stream from a loader's own copy."""
 
-import asyncio
 from collections.abc import AsyncIterator, Callable
 from contextlib import closing
 from functools import partial
@@ -14,8 +13,6 @@ from ringserve.log.records import STREAMS, Indexes, Outline, Record, Row, Stream
 from ringserve.protocol.position import Position
 from ringserve.system.sql_worker import SharedWorker
 from ringserve.system.worker import Worker
-
-POLL_S = 0.05
 
 T = TypeVar("T")
 
@@ -57,12 +54,6 @@ class Reader:
                     raise DamagedError(f"the log has lost record {record.lasts[at]}")
                 after = record.index
             return page
-
-    async def wait(self, stream: Stream, after: int) -> list[Record]:
-        """The next page, once there is one."""
-        while not (page := await self.read(stream, after)):
-            await asyncio.sleep(POLL_S)
-        return page
 
     async def pages(
         self, stream: Stream, after: int, *, unconfirmed: bool = False
