@@ -5,7 +5,7 @@ import os
 import signal
 import socket
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import httpx
@@ -103,15 +103,20 @@ def test_a_gateway_serves_and_exits_with_its_log_and_its_files_blocked(cluster, 
         cluster.gateways = [f"http://{address}"]
         assert answered_by(cluster, {"Authorization": "Bearer k"}) == 1
 
-        # Opening a named pipe that has no other end hangs, as on a mount that has stopped.
+        def is_read():
+            with suppress(OSError):  # ENXIO, until the gateway has opened the other end.
+                return os.open(keys, os.O_WRONLY | os.O_NONBLOCK)
+
+        # Reading a named pipe whose writer is silent hangs, as on a mount that has stopped.
         os.mkfifo(hung := tmp_path / "hung")
         hung.rename(keys)
-        body = {"prompt": "hello", "max_tokens": 4}
-        headers = {"Authorization": "Bearer k", "Idempotency-Key": "a key"}
-        keyed = httpx.post(
-            f"http://{address}/v1/completions", json=body, headers=headers, timeout=HANG_S
-        )
-        assert keyed.status_code == 200
-        assert answered_by(cluster, {"Authorization": "Bearer k"}) == 1
-        gateway.send_signal(signal.SIGTERM)
-        assert gateway.wait(HANG_S) == 0
+        with open(wait_for(is_read, "the gateway to read its keys"), "wb"):
+            body = {"prompt": "hello", "max_tokens": 4}
+            headers = {"Authorization": "Bearer k", "Idempotency-Key": "a key"}
+            keyed = httpx.post(
+                f"http://{address}/v1/completions", json=body, headers=headers, timeout=HANG_S
+            )
+            assert keyed.status_code == 200
+            assert answered_by(cluster, {"Authorization": "Bearer k"}) == 1
+            gateway.send_signal(signal.SIGTERM)
+            assert gateway.wait(HANG_S) == 0
