@@ -82,7 +82,7 @@ other faults. One found that [a rotation could stop the replicated store](number
 ### Before 0.14.0
 
 Four of 10,000 fresh seeds failed, and each was traced to the simulator or its checks. After those mends, two of another 10,000 failed:
-192281700438, whose loader still waits for `h2` long after the last fault, and 192281701950, which has a misplaced stage. Neither has been traced.
+192281700438, whose loader still waits for `h2` long after the last fault, and 192281701950, which has a misplaced stage. The next section has their causes.
 
 Seed 725465697768 lost confirmed record 17. A `recover` was sent again to a restarted loader while two of three holders were down, and gave up
 their copies at record 16. The loader and the third holder confirmed records 17 to 22. Then the third went down, the loader's disk went back to
@@ -92,8 +92,26 @@ The mix counted a copy that `forget` gives up as old, but not one that `recover`
 The counts of 100 seeds from 46717139000 are the same before and after. On real files, the given-up history serves until the third holder returns,
 and then the later era replaces it.
 
-The guarantees now say that a given-up copy counts as an old disk. Open: a `recover` that is sent again before its record is written
-gives up whichever holders are absent then, even those that were present when the operator agreed.
+The guarantees now say that a given-up copy counts as an old disk. A `recover` now names the nodes that were absent when the operator agreed,
+and is refused if the log awaits another that has gone since. A first version sent the awaited copies instead. It would also have refused when a late node showed a better log.
+
+### 0.14.0
+
+| Seed (commit) | Cause | Outcome |
+|---|---|---|
+| 192281700438 (5f66272b) | [A recovery kept the log's era](../bugs/store/recovery-kept-the-era.md) | Fixed, in both stores |
+| 192281701950 (5f66272b) | [The checker missed a ring's return](../bugs/loads/checker-missed-a-returned-ring.md) | The checker's error, mended |
+| 18624993016 (5f66272b) | [A stand-in passed for a returned host](../bugs/hosts/stand-in-passed-for-a-returned-host.md) | Fixed |
+| 75431089673 (5f66272b) | [A repeated `replace` left a waiting load](../bugs/hosts/repeated-replace-spares-a-waiting-load.md) | Fixed |
+| 976007506580 (ce1ddfab) | The faults destroyed both disks that had confirmed records 28 and 29 | The mix now keeps to the rule |
+
+In the last, only the loader and h2 held the log. A new machine took the name h2, and its disk filled at record 27. The former machine came back, took the
+link for copies, confirmed two records and died. 1.7 s later the loader's disk was emptied, and the loader started from the new machine's copy.
+The mix already spared the loader's disk while a former machine ran. Now it also counts the name's copy as old if that machine dies with later records.
+The counts of 100 seeds from 46717139000 are the same before and after. The loader does not tell two machines of one name apart as holders, which the guarantees now say.
+
+`history` lacked an unload if a node's tombstone reached the leader before the standby's handover did. A handover now asks for the event. Noting every `unload` of a
+retired generation would be simpler, but such events decide whether a `promote` is a repeat. So the event is still missing if only nodes remember the unload.
 
 ## The checkers
 

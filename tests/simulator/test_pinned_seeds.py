@@ -29,3 +29,7 @@ def test_a_node_that_returns_after_a_recovery_with_word_of_a_lost_record_stops_n
 
 def test_a_ring_returns_on_a_standby_while_its_lost_host_has_yet_to_stop_it(tmp_path):
     assert not simulate(192281701950, write_models(tmp_path)).failure
+
+
+def test_a_name_s_copy_is_old_once_its_former_machine_has_died_with_later_records(tmp_path):
+    assert not simulate(976007506580, write_models(tmp_path)).failure

@@ -159,6 +159,11 @@ class Store:
         if image:
             self.copy_of(holder).image = image
 
+    def lose_former(self, holder: str, machine: str) -> None:
+        """If a name's former machine has taken later records, it leaves the name an old copy."""
+        if self.disks[machine].extent().last > self.copy_of(holder).extent().last:
+            self.hurt(holder)
+
     def unsound(self) -> list[str]:
         """The holders whose copies have yet to catch up."""
         needed = {LOADER} | self.holders.named | self._proposed.named
