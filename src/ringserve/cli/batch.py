@@ -180,7 +180,7 @@ class _Run:
             try:
                 response = await self._http.post(line.url, content=line.body, headers=headers)
             except httpx2.TransportError as error:
-                trouble = f"cannot reach a gateway: {error}"
+                trouble = f"a gateway is down or has no ring; see `ringserve status` ({error})"
             else:
                 if response.status_code == 401:
                     raise RingserveError(gateways.NEEDS_KEY)
