@@ -7,7 +7,6 @@ need only `httpx2`, which those clients install.
 import asyncio
 import json
 import os
-import re
 import socket
 import ssl
 import threading
@@ -23,11 +22,6 @@ from ringserve.client import failover
 from ringserve.client.failover import Attempts, Gateways
 
 _BROKEN = (httpx2.NetworkError, httpx2.RemoteProtocolError, httpx2.ConnectTimeout, ssl.SSLError)
-_OWN_FAILURE = re.compile(
-    rb'\s*\{"error":\{.*("invalid_request_error","param":.*(?<!"stream_resumed")'
-    rb'|"code":"(model_error|internal_error|stalled)")\}'
-)
-"""It may be the request's fault. After any other error, another gateway or a later try may do."""
 _DEFAULTS: dict[str, Any] = {
     "limits": httpx2.Limits(max_connections=None, max_keepalive_connections=100),
     # A machine that has rebooted answers `/live`, and resets an old connection only when probed.
@@ -217,20 +211,31 @@ class _Exchange(httpx2.AsyncByteStream):
 
 
 async def _whole(response: httpx2.Response) -> httpx2.Response:
-    """Read a body. One that fails after its 200 breaks off in an error, which is made a 500."""
-    status, body = response.status_code, bytearray()
+    """Read a body. One that fails after its 200 breaks off in an error, which may become a 500."""
+    assert isinstance(response.stream, httpx2.AsyncByteStream)
+    body = bytearray()
     try:
-        async for data in response.aiter_bytes():
+        async for data in response.stream:
             body += data
     except _BROKEN:
-        if not _OWN_FAILURE.fullmatch(body):
+        body += b"}"
+        if not _may_be_own_fault(body):
             raise
-        status, body = 500, body + b"}"
-    response = httpx2.Response(
-        status, headers=response.headers, stream=httpx2.ByteStream(bytes(body))
-    )
+        response.status_code = 500
+    await response.stream.aclose()
+    response.stream = httpx2.ByteStream(bytes(body))
     await response.aread()
     return response
+
+
+def _may_be_own_fault(body: bytearray) -> bool:
+    """After any other error, another gateway or a later try may do."""
+    try:
+        error = json.loads(body)["error"]
+        is_mistake = error["type"] == "invalid_request_error" and error["code"] != "stream_resumed"
+        return is_mistake or error["code"] in ("model_error", "internal_error", "stalled")
+    except (ValueError, LookupError, TypeError):
+        return False
 
 
 async def _close(sending: asyncio.Task[httpx2.Response]) -> None:
