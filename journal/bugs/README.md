@@ -467,6 +467,7 @@ and not all of those have an entry.
 
 ## Hosts, standbys and moves
 
+- [A sound host was replaced because its cost had a knee](hosts/a-knee-passed-for-slowness.md)
 - [A repeated `replace` left a waiting load on the old host](hosts/repeated-replace-spares-a-waiting-load.md)
 - [A stand-in of one generation got a stage of another that did not name it](hosts/stand-in-passed-for-a-returned-host.md)
 - [An agent that crashed in a callback logged nothing](hosts/agent-crash-not-logged.md)

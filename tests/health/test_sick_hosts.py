@@ -1,6 +1,7 @@
 """Which host the loader blames, and when it blames none, on its core alone."""
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
 from tests.health.scenes import FAULTS, HOSTS, RING, UNMOVED, loaded, spares, stutter
@@ -149,6 +150,13 @@ def test_hosts_that_are_slow_in_turn_stay_until_only_one_is(world):
     world["h3"].step_s = 0.05
     world.run(25)
     assert in_force(world) == (1, "h1 h2 h7 h4")
+
+
+def test_rows_that_are_dear_only_past_a_knee_do_not_make_a_stage_slow(world):
+    usual = world["h3"].stage
+    world["h3"].stage = lambda *own: replace(usual(*own), row_s=5e-4, more_costs=(512, 0, 0))
+    world.run(20)
+    assert in_force(world) == UNMOVED
 
 
 def test_a_host_that_was_always_the_slowest_stays():

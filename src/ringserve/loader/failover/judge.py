@@ -17,6 +17,7 @@ from collections.abc import Collection, Container, Hashable, Iterator, Mapping, 
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
+from ringserve.head.schedule.costs import Cost, Size
 from ringserve.host.health.links import Link, links, row_links
 from ringserve.host.health.usual import SAMPLE_S
 from ringserve.loader.failover.sickness import Place, Sample, Slowness, Stalls
@@ -300,7 +301,7 @@ class Judge:
         samples = {}
         for stage in evidence.stages:
             if stage and stage.row_s and stage.state == "ready":
-                cost_s = stage.fixed_s + PROBE_ROWS * stage.row_s
+                cost_s = Cost(stage.fixed_s, stage.row_s, *stage.more_costs).of(Size(PROBE_ROWS))
                 layers = len(evidence.ring.stages[stage.index].layers)
                 past = stage.usual_s, stage.usual_age_s, layers
                 samples[stage.index] = Sample(hosts[stage.index], cost_s, stage.busy, *past)
