@@ -104,8 +104,9 @@ and is refused if the log awaits another that has gone since. A first version se
 | 18624993016 (5f66272b) | [A stand-in passed for a returned host](../bugs/hosts/stand-in-passed-for-a-returned-host.md) | Fixed |
 | 75431089673 (5f66272b) | [A repeated `replace` left a waiting load](../bugs/hosts/repeated-replace-spares-a-waiting-load.md) | Fixed |
 | 976007506580 (ce1ddfab) | The faults destroyed both disks that had confirmed records 28 and 29 | The mix now keeps to the rule |
+| 612213485765 (37fe2d4a) | [The checker missed that a later generation had freed a host](../bugs/hosts/checker-missed-a-freed-host.md) | The checker's error, mended |
 
-In the last, only the loader and h2 held the log. A new machine took the name h2, and its disk filled at record 27. The former machine came back, took the
+In 976007506580, only the loader and h2 held the log. A new machine took the name h2, and its disk filled at record 27. The former machine came back, took the
 link for copies, confirmed two records and died. 1.7 s later the loader's disk was emptied, and the loader started from the new machine's copy.
 The mix already spared the loader's disk while a former machine ran. Now it also counts the name's copy as old if that machine dies with later records.
 The counts of 100 seeds from 46717139000 are the same before and after. The loader does not tell two machines of one name apart as holders, which the guarantees now say.

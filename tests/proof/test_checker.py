@@ -508,6 +508,24 @@ def test_a_ring_may_return_while_its_lost_host_still_has_the_retired_stage(
     assert len(broken) == (0 if is_allowed else 2)
 
 
+@pytest.mark.parametrize("flaw", ["", "not relieved", "still in use", "not shared", "not named"])
+def test_a_stopped_ring_s_host_is_a_spare_once_a_later_generation_has_relieved_it(models, flaw):
+    def east(host):
+        return ring("east", host, 4, standby="s2" if flaw == "not shared" else "s1")
+
+    rings = east("h3" if flaw == "not named" else "h2"), ring("west", "h1", 4, standby="s1")
+    later = StageProcess(2, "east", 0, "h2" if flaw == "not relieved" else east("h2").standby[0], 3)
+    kept = [StageProcess(1, "east", 0, "h2", 2)] * (flaw == "still in use")
+    events = [
+        LoadCommand(0, 1, models[1], rings, 1, True),
+        LoadCommand(2, 30, models[2], (east("h2"),), 2, False),
+        Fault(3, 40, "pause", "agent", "h1"),
+        Processes(5, (later, *kept)),
+        Processes(6, (later, *kept, StageProcess(1, "west", 0, "h2", 4))),
+    ]
+    assert ((3, "misplaced stage") in rules(dict(enumerate(events)))) == bool(flaw)
+
+
 def test_a_load_that_failed_leaves_the_good_one_whole(honest, models):
     both = (*RINGS, ring("west", "h3", 4))
     honest["load 2"] = replace(honest["load 2"], rings=both)

@@ -33,3 +33,7 @@ def test_a_ring_returns_on_a_standby_while_its_lost_host_has_yet_to_stop_it(tmp_
 
 def test_a_name_s_copy_is_old_once_its_former_machine_has_died_with_later_records(tmp_path):
     assert not simulate(976007506580, write_models(tmp_path)).failure
+
+
+def test_a_host_that_a_later_generation_has_freed_stands_by_for_its_earlier_plan(tmp_path):
+    assert not simulate(612213485765, write_models(tmp_path)).failure

@@ -84,6 +84,8 @@ class Facts:
                 hosts.update(self._relieved(generation, each, at, hosts))
                 for number, other in self._sharing(generation, each):
                     hosts.update(self._relieved(number, other, at, {*hosts, *other.standby}))
+                    if number == generation and other.name != ring:
+                        hosts.update(self._relieved_later(generation, other, at))
             if self._returned_at.get((generation, ring), math.inf) <= at:
                 hosts.update(self._heirs(generation, ring, at, hosts))
         return hosts
@@ -95,6 +97,18 @@ class Facts:
             if since <= at and host in found and index < len(ring.stages):
                 found.add(ring.stages[index].host)
         return found - spares
+
+    def _relieved_later(self, generation: int, ring: Ring, at: float) -> set[str]:
+        """The hosts that the ring has left by stopping, and whose later stages have moved."""
+        lists = [each for each in self.lists if each.at <= at and each.hosts is None]
+        own = generation, ring.name
+        used = {s.host for each in lists[-1:] for s in each.stages if (s.generation, s.ring) == own}
+        found: set[str] = set()
+        for load in self.loads if lists else ():
+            if (later := load.generation or 0) > generation and self.is_of(generation, load.name):
+                for each in load.rings or load.past_rings:
+                    found |= self._relieved(later, each, at, set(each.standby))
+        return found.intersection(ring.hosts) - used
 
     def _sharing(self, generation: int, ring: Ring) -> list[tuple[int, Ring]]:
         """The rings of this generation, and of other models, that name one of its standbys."""
