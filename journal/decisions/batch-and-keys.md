@@ -27,6 +27,13 @@ since a request with a key finishes on its generation. A rule that doubles while
 follows the time for a token, and settles where that is three times its best. An idle ring's token takes half as long as a full one's, so twice would not fill it.
 These are arguments, and only the chosen rule was run.
 
+## A line that fails after its keep-alive
+
+The gateway can then only break the connection, which `batch` took for a dead gateway and retried until the run gave up. Counting breaks would have turned
+sound lines into errors in an outage, since `no_ring` comes the same way. The gateway's error never arrived either: it aborted before it had flushed.
+Now it sends the error without its last brace, so that no client can parse it as an answer. The transport makes a 500 of one that may be the request's own fault,
+and a line's third 500 is its result. A proxy that drops an unfinished body still hides the cause, and the run then stops as before.
+
 ## Tokens a minute
 
 A limit for each gateway is no limit in a cell of 84. Asking the loader for each request would put it on the data path. So gateways report their new

@@ -33,11 +33,37 @@ under 0.1% (`experiments/flex_table.sh`, then with shorter windows). Every answe
 | Alone, 20 s | | 4,232, 4,138, 4,183 | 90% of the next row |
 | The same loops as ordinary work | | 4,612, 4,692, 4,907 | |
 
-- Alone, flex work got 88%. Its microbatches are sized from the stages' costs, without the hops that the pace learns.
-  Teaching the pace from flex trips would let a saturated flex lane distort the sizes for chat, so we did not.
 - The steady window opened before chat had reached 3,000, so the 1,000 tokens/s are not shown at the full rate.
 - A host was lost in three runs of the first version, a6ea7ed9, with 2% steal. No flex request failed, and no stream was lost.
   Chat was 33 to 46% good in the 60 s around the loss, on a crowded machine and with no control run.
+
+## Why two targets are missed
+
+[At 0.14.0](../measurements/ring-0.14.0.md), flex work gets 85 to 88% of ordinary work alone, and 830 to 1,050 tokens/s beside chat.
+[A script](../experiments/flex_steps.py) adds up a stage's time from the steps that return. Each row is one run on three shared cores with
+`--slowed 4`, which also shrinks the runtime's own delays, so the rates are 5 to 12% higher than in real time. No answer was wrong.
+The one try in real time had 17 to 48% steal, and says nothing.
+
+| Case | Tokens/s | Rows in a prefill step | Prefill: fixed costs, rows | Decode: fixed costs, rows | Idle |
+|---|---|---|---|---|---|
+| The loops as ordinary work | 4,902 | 821 | 9.3, 38.1% | 28.1, 19.5% | 5.0% |
+| As flex work | 4,442, or 91% | 544 | 13.1, 35.5% | 25.5, 17.6% | 8.3% |
+| The same with `STEP_TRIP = 0.3` | 4,679, or 95% | 840 | 8.7, 36.7% | 26.8, 18.5% | 9.3% |
+| Chat, with 3,002 offered | 2,711 | 287 | 19.6, 28.1% | 17.1, 10.8% | |
+| Flex work beside that chat | 1,147 | 450 | 5.8, 13.1% | | 5.5% |
+
+- **Alone, half of the loss is the size of flex steps.** `STEP_TRIP` keeps them small, since a chat prompt that arrives goes round behind them.
+  Steps of the ordinary size gave back 5 of the 9 points, and the rest is idle time. They also took 1.0 s to go round instead of 0.6 s, of the 2 s that
+  chat has for a first token. No jump was timed with them, so the setting stays. We had blamed the size of microbatches, but that is 138 rows either way.
+- **Beside chat, the ring is full.** Chat took 76% of a stage's time, flex work 19%, and 5.5% was idle. A hundred flex tokens a second cost 1.6%,
+  so the range of the three runs is only a change of 4 points in what chat takes. That run did not itself miss, since chat delivered less than was offered.
+  The largest overhead is the fixed cost of chat's small prefill steps, which leave at once for the sake of first tokens.
+
+## A lost host
+
+Three runs of 0.14.0 lost a host beside chat, on three cores that were starved of CPU and also ran tests, with no steal. None of the 1,000 flex loops had a request
+refused or lost, no stream was lost, and all 8,019 answers were right. No bill was wrong, though the report says that it is incomplete.
+Chat, at 2,350 to 2,480 offered, had 0, 347 and 322 refusals, and flex work got 1 to 21 tokens/s. So these runs show only that flex work waits.
 
 ## What failed
 
@@ -62,5 +88,5 @@ the session that had read it was gone. What others hold is now also bounded by t
 ## Limits
 
 - A later turn of flex work does not follow its cache, and a flex request does not move from a busy ring to an idle one.
-- `status` shows flex sessions apart, but nothing by tenant. The metrics and `usage` do.
+- Promoted sessions at first escaped their tenant's limits. They now count, so a tenant with a low `sessions` and a long queue of keyed requests prolongs a drain.
 - Keyed requests at first all finished in the drain. In a swap, 1,500 that had not started kept chat down for 157 s, so those now move.
