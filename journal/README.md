@@ -247,3 +247,4 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The independent check of 0.14.0](reviews/check-of-0.14.0/README.md) | 2027-01-10 | Flex work, native links, upgrades and `batch` |
 | [The independent check of 0.12.0](reviews/check-of-0.12.0/README.md) | 2027-01-10 | With its scripts, and the changed fault tests |
 | [The finds of 0.8.0 and 0.10.0, run again](reviews/earlier-finds-again.md) | 2027-01-10 | No script shows its bug on 0.14.0 |
+| [The final record of the new features](reviews/final-record-of-features.md) | 2027-01-10 | Early replays, flex work, upgrades, a real model and installs, with its scripts |
