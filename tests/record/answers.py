@@ -5,6 +5,7 @@ from tests.record.operators import SHORT_DRAIN_S
 COMPLETING = ("load", "attempt", "swap", "promote", "rollback", "rollback to", "last")
 EARLY_200_S = 40
 """A stream that has waited so long gets its 200, which may lack the id and the generation."""
+LOG_LAG_S = 2
 
 
 def answers(r):
@@ -90,6 +91,13 @@ def _may_fail(r, call):
     return is_struck or _during(r, call, "swap") or _is_unloaded(r, call)
 
 
+def is_past_drain(r, call):
+    """`drain_s` counts from the drain's start, so it may cut a resend that began later."""
+    if not (logged_at := r.draining_at.get(call["generation"])):
+        return False
+    return call["end"] - min(logged_at - LOG_LAG_S, call["sent"]) >= SHORT_DRAIN_S
+
+
 def _is_excused(r, call):
     """Whether the manual lets this answer, which had begun, end unfinished."""
     resent = r.met(call["sent"], call["end"], "gw")
@@ -97,7 +105,7 @@ def _is_excused(r, call):
         return True
     if call["code"] != "generation_retired":
         return not call["body"]["stream"] and resent
-    if call["body"]["model"] == "second" and call["end"] - call["sent"] >= SHORT_DRAIN_S:
+    if call["body"]["model"] == "second" and is_past_drain(r, call):
         return True
     kinds = _during(r, call, "unload", "rollback", "rollback to")
     has_left = any(leg["how"] == "left" for leg in call["legs"])

@@ -6,6 +6,7 @@ import os
 import subprocess
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 from tests.record import stand_in
@@ -16,6 +17,15 @@ STARTING_S = 15
 
 def read(path):
     return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def drains(folder):
+    """When a loader first logged that a ring of each generation drains."""
+    logs = [*folder.glob("l*.txt"), *folder.glob("c/l*/node.log")]
+    lines = [line for log in logs for line in log.read_text().splitlines()]
+    said = [json.loads(line) for line in lines if "now draining" in line]
+    latest_first = sorted(said, key=lambda each: each["time"], reverse=True)
+    return {e["generation"]: datetime.fromisoformat(e["time"]).timestamp() for e in latest_first}
 
 
 def joined(call):
@@ -63,6 +73,7 @@ class Record:
         calls = [joined(call) for path in folder.glob("calls-*.jsonl") for call in read(path)]
         self.calls = sorted(calls, key=lambda call: call["sent"])
         self.answered = [call for call in self.calls if call["id"]]
+        self.draining_at = drains(folder)
         self._add_references()
 
     def noted(self, what):

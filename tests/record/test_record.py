@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.record import doctor, loads, stand_in
+from tests.record import answers, doctor, loads, stand_in
 from tests.record.judge import PROGRAM, judge, report
 from tests.record.record import Record
 
@@ -100,3 +100,15 @@ def test_a_saved_load_must_serve_though_no_command_waited_for_it(tmp_path, later
 def test_a_ring_may_lack_a_standby_only_if_that_runs_stages(tmp_path):
     assert broken(tmp_path, [FIRST], ["no_standby"], ["h1"]) == ["a problem stays"]
     assert broken(tmp_path, [FIRST], ["no_standby"], ["h1", "h5"]) == []
+
+
+@pytest.mark.parametrize(
+    ("generation", "sent", "end", "is_past"),
+    [(2, 108, 120, True), (2, 99, 115, False), (2, 108, 115, False), (3, 90, 125, False)],
+)
+def test_a_drain_may_cut_an_answer_only_after_drain_s(tmp_path, generation, sent, end, is_past):
+    said = {"time": "1970-01-01T00:01:40+00:00", "message": "ring a now draining", "generation": 2}
+    (tmp_path / "l1.txt").write_text(json.dumps(said))
+    (tmp_path / "events.jsonl").touch()
+    call = {"generation": generation, "sent": sent, "end": end}
+    assert answers.is_past_drain(Record(tmp_path, PROGRAM), call) == is_past
