@@ -470,6 +470,7 @@ and not all of those have an entry.
 - [A sound host was replaced because its cost had a knee](hosts/a-knee-passed-for-slowness.md)
 - [The checker missed that a later generation had freed a host](hosts/checker-missed-a-freed-host.md)
 - [A repeated `replace` left a waiting load on the old host](hosts/repeated-replace-spares-a-waiting-load.md)
+- [A starved host's own stops excused its link](hosts/a-host-s-own-stops-excused-its-link.md)
 - [A stand-in of one generation got a stage of another that did not name it](hosts/stand-in-passed-for-a-returned-host.md)
 - [An agent that crashed in a callback logged nothing](hosts/agent-crash-not-logged.md)
 - [A host that damaged its rows had the next host moved](hosts/bad-memory-blames-the-next-host.md)

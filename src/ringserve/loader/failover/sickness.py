@@ -186,8 +186,13 @@ class Stalls:
             apart = (place for place in lost_s if not any(each <= place for each in worst))
             return max(map(lost_s.__getitem__, apart), default=0)
 
-        sick = stand_out({place: lost_s[place] for place in spells}, STALL_FACTOR, others)
-        return {place: lost_s[place] / (now - since) for place in sick}
+        bad = {place: lost_s[place] for place in spells}
+        # A link's stops are one end's, if rows otherwise stop only at that end and its other links.
+        ends = ({frozenset([end]): bad[place]} for place in bad for end in sorted(place))
+        for suspects in (bad, *ends):
+            if sick := stand_out(suspects, STALL_FACTOR, others):
+                return {place: suspects[place] / (now - since) for place in sick}
+        return {}
 
     def _spell(self, place: Place, now: float) -> float | None:
         """The latest time since which a place has kept stalling, if it still does."""
