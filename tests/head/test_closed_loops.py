@@ -87,3 +87,12 @@ def test_a_brief_fall_in_the_expected_rate_refuses_no_client(monkeypatch):
     ring.after(22, monkeypatch.undo)
     loop(ring, [(30, 40)])
     assert not refusals(ring, last_s=40)
+
+
+def test_new_conversations_do_not_pass_the_prompts_that_a_lift_let_in():
+    ring = slow_ring()
+    requests = ring.offer(14, 70, 200, 5)
+    ring.run(90)
+    late = [each for each in requests[len(requests) // 3 :] if not (each.ended or each.on_time)]
+    assert len(late) > 10
+    assert max(each.times[0] - each.arrived for each in late) < ring.limits.queue_s

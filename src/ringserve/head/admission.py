@@ -64,8 +64,7 @@ class Admission:
         door = work.devices.doors.get(tenant.name) or Door(now + BURST_S)
         door.asked(now, work.devices.waiting.replays)
         is_new = not (request.later_turn or session.resumed)
-        margin_s = limits.first_token_s * (SHED_MARGIN if door.is_shut and is_new else MARGIN)
-        is_late = not self._is_on_time(session, limits, now + margin_s)
+        is_late = not self._is_on_time(session, limits, now, sheds=door.is_shut and is_new)
         # Behind a shut door, a prompt gets in only if the queue is so short that it has a chance.
         if is_late and (session.resumed or not door.is_shut):
             session.priority, session.deadline = Priority.LATE, session.late_deadline(limits, 0)
@@ -80,7 +79,7 @@ class Admission:
         door.refused(now)
         return max(1, min(wait_s, limits.longest_wait_s) / 2)
 
-    def _is_on_time(self, new: Session, limits: Limits, now: float) -> bool:
+    def _is_on_time(self, new: Session, limits: Limits, now: float, *, sheds: bool) -> bool:
         """Whether the tenant's prompts would meet their deadlines with this one among them.
 
         A short prompt must be able to as well. Long ones have more time, so in an overload they
@@ -88,6 +87,9 @@ class Admission:
         """
         pace, waiting = self._work.pace, self._work.devices.waiting
         queue = waiting.queues.get(new.tenant.name) or TenantQueue(0, 1)
+        if new.tenant.is_slowed or (sheds and queue.late_rows >= 1):
+            return False  # In an overload, new conversations would pass late prompts for ever.
+        now += limits.first_token_s * (SHED_MARGIN if sheds else MARGIN)
         end, own = queue.index(Priority.LATE), pace.rows_for(new)
         last = queue.sessions[max(queue.index(Priority.PROMPT), end - MOST_WEIGHED) : end]
         rows = queue.rows - queue.late_rows + own
@@ -107,7 +109,7 @@ class Admission:
             return own_done_at <= due
 
         short_due = new.deadline + new.request.waited_s - _length_s(new, limits)
-        return not new.tenant.is_slowed and fits(own, new.deadline) and fits(0, short_due)
+        return fits(own, new.deadline) and fits(0, short_due)
 
     def _wait_s(self, new: Session, limits: Limits, now: float, *, is_late: bool) -> float:
         """How long a new prompt would wait to start, unless it is on time."""
@@ -204,9 +206,8 @@ class Admission:
 
     def overdue(self, limits: Limits, served_s: float) -> Iterator[Session]:
         """The prompts whose wait was predicted wrongly, and which must be refused after all."""
-        work = self._work
         judged: dict[str, set[Session]] = {}
-        for each in work.queues.waiting:
+        for each in self._work.queues.waiting:
             if each.has_begun or each.request.purpose == "trial":
                 continue
             open_s, waited_s = served_s - each.opened_at, served_s - each.silent_since
@@ -218,7 +219,7 @@ class Admission:
                 yield each
             elif not each.refusable or waited_s >= JUDGED_UNTIL_S:
                 continue
-            elif is_stuck and work.room.is_within_share(each):
+            elif is_stuck and self._work.room.is_within_share(each):
                 each.tenant.stuck_s = 0  # Others must make room for it.
             elif is_stuck:
                 yield each

@@ -28,7 +28,7 @@ LONG = 0.5
 WANDER = 0.5
 GROWN = 1.2
 """A fixed pool of clients then keeps its sessions within so many square roots of their number.
-If they leave that range either way while the queue grows by this factor, it is an overload."""
+It is an overload if they leave that range and the queue grows this much, or at all after a lift."""
 CALM_S = 20.0
 """An overload is over after so long with no refusal."""
 FIRST_SHUT_S = 30.0
@@ -78,9 +78,8 @@ class Door:
     def longest_wait_s(self, limits: Limits, wait_s: float, now: float, *, is_new: bool) -> float:
         """For a prompt that finds a queue of `wait_s`."""
         if self.is_shut:
-            return min(
-                limits.queue_s, limits.first_token_s * (NEW_QUEUE if is_new else LATER_QUEUE)
-            )
+            share = NEW_QUEUE if is_new else LATER_QUEUE
+            return min(limits.queue_s, share * limits.first_token_s)
         burst_s = wait_s if now < self.burst_until else self.burst_s
         return min(limits.queue_s + burst_s, BURST_QUEUES * limits.queue_s)
 
@@ -111,7 +110,7 @@ class Door:
             self.settled_at = min(self.settled_at, now + limits.queue_s)
             self.pool, self.pool_wait_s = sessions, wait_s
         elif abs(sessions - self.pool) > WANDER * math.sqrt(self.pool) + 1:
-            if wait_s > GROWN * self.pool_wait_s:
+            if wait_s > (1 if self.has_reopened else GROWN) * self.pool_wait_s:
                 self._shut(now)
         elif now > self.settled_at + limits.queue_s:
             self.has_reopened = False
