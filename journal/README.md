@@ -38,6 +38,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Refusing early, and sharing a ring among tenants](decisions/overload.md) | 2027-01-06 | `head` | In part: [admission](decisions/admission.md) replaced its shedding and resting |
 | [One rule for admission](decisions/admission.md) | 2027-01-07 | `head` | In part: [The next entry](decisions/one-admission-rule.md) replaced its order and its preemption |
 | [Stalls and learnt costs](decisions/stalls-and-learnt-costs.md) | 2027-01-10 | `head` | Stands |
+| [Late prompts behind a shut door](decisions/late-prompts-behind-a-shut-door.md) | 2027-01-10 | `head` | Stands |
 | [Flex work rides in the prefill lane](decisions/flex.md) | 2027-01-10 | `head` | Stands |
 | [Late prompts get what the others leave](decisions/one-admission-rule.md) | 2027-01-08 | `head` | In part: The [self-clocked head](decisions/self-clocked-head.md) replaced its limits |
 | [An answer that has begun finishes, in a cache that is kept full](decisions/full-cache.md) | 2027-01-06 | `head` | Stands |
