@@ -54,7 +54,7 @@ A loader that logged its evidence showed two causes of that case's delays, with 
 - **[A product fault](../bugs/hosts/a-host-s-own-stops-excused-its-link.md),** which also showed with cores to spare.
 
 With the fix, and at most three tests on four cores, `starved-quickly` passed 11 times of 11, and the new rule named the host in five of the ten that were logged.
-The whole file passed once. The case was not run crowded again.
+The whole file passed once. Four at a time, the case then passed 12 times of 12, in 10 to 40 s. The rest of the machine was quieter by then.
 
 The case once moved the wrong host, which did not happen here. When the link alone stands out, its two ends are still told apart by one timing, so that remains possible.
 
