@@ -197,3 +197,14 @@ def test_a_stand_in_of_another_generation_is_no_spare_while_its_own_ring_still_u
     lose(world, "h2", 20)
     on_h1 = {(each.generation, each.ring) for each in world["h1"].running()}
     assert on_h1 == {(1, "west"), (2, "east")}
+
+
+def test_a_host_that_was_replaced_in_another_model_is_no_spare_for_standing_in():
+    world = World("h1 h2 h3 h4 h5")
+    world.load(plan("a", {"west": "h3"}, "h2"))
+    world.load(plan("b", {"west": "h3"}, "h5"), share=0.5)
+    world.load(replace(plan("z", {"east": "h2"}, "h5"), name="other"), beside=True)
+    assert world.ask(op.Replace("h2", "h4")) == op.Done()
+    world.set_up(False, "h5")
+    lose(world, "h3", 20)
+    assert set(world["h2"].running().values()) == {"a"}

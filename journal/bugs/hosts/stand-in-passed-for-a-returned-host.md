@@ -11,3 +11,6 @@ so `Spares` knew it only as a stand-in that a plan names in a ring. That also fi
 **Fix.** Such a host is a spare only if the ring that names it now runs elsewhere.
 
 **Test.** `test_a_stand_in_of_another_generation_is_no_spare_while_its_own_ring_still_uses_it`.
+
+Seed 155716075785 of eb329ae9 showed a second way. The host had left another model's ring, but by an operator's `replace`, and so was no returned host either.
+`test_a_host_that_was_replaced_in_another_model_is_no_spare_for_standing_in` has that scene.

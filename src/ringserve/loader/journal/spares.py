@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from ringserve.loader.journal.intent import Target
-from ringserve.loader.journal.live import LiveRing
+from ringserve.loader.journal.live import LiveLoad, LiveRing
 from ringserve.protocol.plan.schema import Ring
 
 if TYPE_CHECKING:
@@ -37,6 +37,7 @@ class Spares:
             for (number, _), ring in (self._written.items() if moved else ())
             for host in filter(moved.__contains__, ring.hosts + ring.standby)
             if host in state.given_up or host not in placed.get((number, ring.name), ring).hosts
+            if host in state.given_up or not _was_replaced(state.live[number], ring.name, host)
         ]
         """Those hosts, with each load and written ring that names them and can spare them."""
 
@@ -76,6 +77,10 @@ class Spares:
         namesakes = (each for each in self._state.rings(ring.lineage) if each.name == ring.name)
         stands_in = host not in ring.dismissed and any(host in each.hosts for each in namesakes)
         return host in self._state.given_up or stands_in
+
+
+def _was_replaced(live: LiveLoad, name: str, host: str) -> bool:
+    return any(ring.name == name and host in ring.dismissed for ring in live.rings.values())
 
 
 def _written_rings(target: Target) -> Iterator[Ring]:
