@@ -105,6 +105,11 @@ and is refused if the log awaits another that has gone since. A first version se
 | 75431089673 (5f66272b) | [A repeated `replace` left a waiting load](../bugs/hosts/repeated-replace-spares-a-waiting-load.md) | Fixed |
 | 976007506580 (ce1ddfab) | The faults destroyed both disks that had confirmed records 28 and 29 | The mix now keeps to the rule |
 | 612213485765 (37fe2d4a) | [The checker missed that a later generation had freed a host](../bugs/hosts/checker-missed-a-freed-host.md) | The checker's error, mended |
+| 155716075602 (eb329ae9) | [Two hosts started their stages in an order that the checker did not expect](../bugs/hosts/checker-missed-a-freed-host.md) | The checker's error, mended |
+| 155716075785 (eb329ae9) | [A replaced host passed for a returned one](../bugs/hosts/stand-in-passed-for-a-returned-host.md) | Fixed |
+
+Those came from 4,500 fresh seeds on 5f66272b (2 failed), and 16,200 on later commits as the fixes went in (4 failed). Another 400 were aimed at lost logs,
+made 513 recoveries and passed. That is still about 3 failures in 10,000, each with a new cause. Five of the six were about where a stage may run.
 
 In 976007506580, only the loader and h2 held the log. A new machine took the name h2, and its disk filled at record 27. The former machine came back, took the
 link for copies, confirmed two records and died. 1.7 s later the loader's disk was emptied, and the loader started from the new machine's copy.

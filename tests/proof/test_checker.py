@@ -526,6 +526,21 @@ def test_a_stopped_ring_s_host_is_a_spare_once_a_later_generation_has_relieved_i
     assert ((3, "misplaced stage") in rules(dict(enumerate(events)))) == bool(flaw)
 
 
+@pytest.mark.parametrize(("first_on", "is_allowed"), [("s1", True), ("h2", False)])
+def test_a_host_is_free_from_the_start_only_if_its_stage_first_starts_on_a_standby(
+    models, first_on, is_allowed
+):
+    early = StageProcess(1, "east", 0, "h2", 1)
+    events = [
+        LoadCommand(0, 1, models[1], (ring("east", "h1 h2", 4, standby="s1"),), 1, False),
+        Fault(0, 40, "pause", "agent", "h1"),
+        Processes(5, (early,)),
+        Processes(5.001, (early, StageProcess(1, "east", 1, first_on, 2))),
+        Processes(9, (early, StageProcess(1, "east", 1, "s1", 3))),
+    ]
+    assert ((3, "misplaced stage") not in rules(dict(enumerate(events)))) == is_allowed
+
+
 def test_a_load_that_failed_leaves_the_good_one_whole(honest, models):
     both = (*RINGS, ring("west", "h3", 4))
     honest["load 2"] = replace(honest["load 2"], rings=both)

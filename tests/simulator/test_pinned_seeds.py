@@ -37,3 +37,8 @@ def test_a_name_s_copy_is_old_once_its_former_machine_has_died_with_later_record
 
 def test_a_host_that_a_later_generation_has_freed_stands_by_for_its_earlier_plan(tmp_path):
     assert not simulate(612213485765, write_models(tmp_path)).failure
+
+
+@pytest.mark.parametrize("seed", [18624993016, 155716075602, 155716075785])
+def test_only_a_host_that_was_given_up_becomes_a_spare(tmp_path, seed):
+    assert not simulate(seed, write_models(tmp_path)).failure

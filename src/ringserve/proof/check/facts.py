@@ -93,9 +93,11 @@ class Facts:
     def _relieved(self, generation: int, ring: Ring, at: float, spares: set[str]) -> set[str]:
         """The ring's hosts whose stages have been seen on one of the spares, or on such a host."""
         found = set(spares)
+        started: set[int] = set()  # A stage that first starts on a spare was placed there at once.
         for (index, host), since in self._first_seen[generation, ring.name].items():
-            if since <= at and host in found and index < len(ring.stages):
+            if (since <= at or index not in started) and host in found and index < len(ring.stages):
                 found.add(ring.stages[index].host)
+            started.add(index)
         return found - spares
 
     def _relieved_later(self, generation: int, ring: Ring, at: float) -> set[str]:
