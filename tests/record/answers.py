@@ -98,6 +98,13 @@ def is_past_drain(r, call):
     return call["end"] - min(logged_at - LOG_LAG_S, call["sent"]) >= SHORT_DRAIN_S
 
 
+def _lost_its_race(r, call):
+    """Its twin took the stream over, and a drain refuses a resumption that would outlast it."""
+    was_taken = any(leg.get("error", {}).get("code") == "stream_resumed" for leg in call["legs"])
+    is_draining = r.draining_at.get(call["generation"], float("inf")) - LOG_LAG_S < call["end"]
+    return call["status"] == 410 and was_taken and is_draining and _is_raced(r, call)
+
+
 def _is_excused(r, call):
     """Whether the manual lets this answer, which had begun, end unfinished."""
     resent = r.met(call["sent"], call["end"], "gw")
@@ -105,7 +112,7 @@ def _is_excused(r, call):
         return True
     if call["code"] != "generation_retired":
         return not call["body"]["stream"] and resent
-    if call["body"]["model"] == "second" and is_past_drain(r, call):
+    if call["body"]["model"] == "second" and (is_past_drain(r, call) or _lost_its_race(r, call)):
         return True
     kinds = _during(r, call, "unload", "rollback", "rollback to")
     has_left = any(leg["how"] == "left" for leg in call["legs"])

@@ -1,5 +1,6 @@
 """The rules for what operators were told, and for what ran: promises 2 and 3."""
 
+import re
 import tomllib
 from collections import Counter, defaultdict
 from pathlib import Path
@@ -93,9 +94,15 @@ def saved_loads(r):
 
 
 def problems(r):
-    """The models share their hosts, so one's standby may be running the other's stages."""
+    """The models share their hosts, so one's standby may be running the other's stages.
+
+    A host that gave way during the last loads is no standby yet, for `spare_after_s`.
+    """
     status = r.did("calm")[-1]["result"]
     busy = {stage["host"] for stage in status["stages"]}
+    for move in [e for e in r.last("history").get("events", []) if e["action"] == "move"]:
+        if any(command["began"] < move["at"] for command in r.did("last")):
+            busy |= set(re.findall(r"from (\S+) to", move["detail"]))
     plans = [_plan(r, command) for command in _changes(r) if command["kind"] == "last"]
     lists = [ring["standby"] for plan in plans for ring in plan["rings"] if ring["standby"]]
     kinds = Counter(each["kind"] for each in status["problems"] if each["kind"] not in MEASURED)
