@@ -541,6 +541,20 @@ def test_a_host_is_free_from_the_start_only_if_its_stage_first_starts_on_a_stand
     assert ((3, "misplaced stage") not in rules(dict(enumerate(events)))) == is_allowed
 
 
+@pytest.mark.parametrize(("loaded_at", "is_allowed"), [(4, True), (20, False)])
+def test_a_load_frees_no_host_before_it_was_asked_for(models, loaded_at, is_allowed):
+    mine, theirs = (ring("east", "h1", 4, standby="s1"),), (ring("east", "h3", 4, standby="s1"),)
+    taken = StageProcess(1, "east", 0, "h3", 1)
+    events = [
+        LoadCommand(0, 1, models[1], mine, 1, True, name="a"),
+        LoadCommand(loaded_at, 30, models[2], theirs, 2, True, name="b"),
+        Fault(2, 40, "pause", "agent", "h1"),
+        Processes(5, (taken,)),
+        Processes(25, (taken, StageProcess(2, "east", 0, "s1", 2))),
+    ]
+    assert ((3, "misplaced stage") not in rules(dict(enumerate(events)))) == is_allowed
+
+
 def test_a_load_that_failed_leaves_the_good_one_whole(honest, models):
     both = (*RINGS, ring("west", "h3", 4))
     honest["load 2"] = replace(honest["load 2"], rings=both)

@@ -95,7 +95,8 @@ class Facts:
         found = set(spares)
         started: set[int] = set()  # A stage that first starts on a spare was placed there at once.
         for (index, host), since in self._first_seen[generation, ring.name].items():
-            if (since <= at or index not in started) and host in found and index < len(ring.stages):
+            freed_at = since if index in started else min(since, self.first_load[generation].at)
+            if freed_at <= at and host in found and index < len(ring.stages):
                 found.add(ring.stages[index].host)
             started.add(index)
         return found - spares
