@@ -3,7 +3,7 @@
 These verdicts are model-labelled. A model that wrote none of the changes read them. A verdict rests on reading alone unless it names a run.
 It follows [the earlier reading](check-of-0.14.0/second-reading.md), and covers what that one left out.
 
-**One fault test was weaker, and is restored. One product fault could fail a test by chance, and is fixed.** The reader wrote both changes.
+**One fault test was weaker, and one excuse of the checker too wide. One product fault could fail a test by chance.** The reader wrote the three changes that mend them.
 
 ## Fault tests
 
@@ -13,7 +13,8 @@ It follows [the earlier reading](check-of-0.14.0/second-reading.md), and covers 
 | `test_keys.py` in `8dca99a2` | Stricter than the scene that it restores: the same faults and assertions, with no `recover` |
 | The record's judge, `482c6232` | As strict, with one more rule. A 403 is allowed only to the tenant without `canaries`, and only when it names a hidden canary |
 | The record's judge, `92c28b74` | As strict where the manual promises anything. Four problems that tell of the last seconds must now pass within 15 s of the traffic's end, with the models loaded. It would miss one that stays only under traffic, which the old look, made as the traffic ended, caught only by chance |
-| The record's judge, on `drain_s` | Sound. It counts from the drain's start, as the manual does, with 2 s for the log. A generation that never drained has lost the excuse. An answer that was sent 20 s before its cut is still excused, however new the drain |
+| The record's judge, `d41b5ae2` | Sound. It counts from the drain's start, as the manual does, with 2 s for the log. A generation that never drained has lost the excuse. An answer that was sent 20 s before its cut is still excused, however new the drain |
+| The record's judge, `54078ac2` | Sound. Both outcomes are the manual's. The 410 needs a raced key, a takeover and a drain together. Any host that gave way since the last loads began excuses `no_standby`, even if it was sound |
 | `97cb8544`, and the reader's wait in `ce1ddfab` | The same assertions |
 
 ## The simulator and the checker
@@ -28,9 +29,10 @@ It follows [the earlier reading](check-of-0.14.0/second-reading.md), and covers 
 | `72235015` | A freed host of an amended generation | Sound. It counts refused amendments too, as the earlier reading said |
 | `c32068f8` | A ring that returns while a lost host keeps its retired stage | Sound. It takes the loader's word that the ring returned, but not its word on where. Drills on real processes do not use it |
 | `eb329ae9` | A stopped ring's host, given up in a later generation, as a spare | Sound. It is the manual's rule, and the test convicts each missing condition |
+| `5dff6b49` | A planned host as a spare, if its stage first starts on a standby | **Too wide.** It freed the host at every earlier time, so a later load could excuse a misplaced stage. The commit "checker: a load frees no host before it was asked for" bounds that |
 | `3b39ab5e`, `a8bea4d4`, `9f157216`, `a2794f88`, `37fafb1c`, `ebc851d3`, `bfd302a6`, `0889ebeb`, `e2935a66`, `c19caaad` | Nothing | Every kind of fault and every rule remains |
 
-The reader also read the product's commits from `5f66272b` to `2bc46d3a`, and found no bug in them.
+The reader also read the product's commits from `5f66272b` to `54078ac2`, and found no bug in them.
 
 ## Failures by chance
 
@@ -45,6 +47,7 @@ The runs had four tests at a time on four cores of a busy machine. CI has 1.5 co
 | The drill of a plan | 12 | 0 |
 | Two tests that want "No problems" from a running cluster | 12 | 0 |
 | Recoveries, disks and keys, after `7a20d258` (97 tests) | 1 | 0 |
+| Overloads, alerts and known issues, after `2ca4d053` (68 tests) | 1 | 0 |
 | `test_sick.py` at `5f66272b` (18 tests) | 2 | 0, but `starved-quickly` took 38 and 59 s of its 120 |
 | Its starved and slow cases at `2bc46d3a` | 21 in all | **2**, both `starved-quickly` |
 
