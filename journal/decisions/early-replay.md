@@ -44,3 +44,13 @@ One a round would make some gaps twice as long. First and last tokens leave at o
 
 From 0.13.0 a head joins them for a whole round, since [starved gateways refused requests](../measurements/where-the-time-goes-cell.md). On three light rings with 96 gateways, a gateway
 got 29 messages a second in place of 40, reports included, and 99.7% were good either way (one run each). A single gap may now double, but an answer's mean gap cannot change.
+
+## A test that assumed too quick a verdict
+
+The fault test of a waking ring paused a head for 0.8 s, and then demanded that a gateway had left it. It failed once in CI.
+The pause began about 0.1 s after the first request, so the head's last report was probably still idle. An idle head gets 0.25 s more,
+and gateways look every 0.25 s, so the core leaves it after 0.65 to 0.9 s. A busy one is left after 0.4 to 0.65 s.
+
+Dropping the allowance once anything is heard would raise false alarms between short answers, and was not tried.
+The fault test now ends its pause only once a gateway has left the ring, with one second to spare.
+A test of the core holds both bounds, at seven phases of the tick.

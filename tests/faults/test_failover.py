@@ -61,11 +61,13 @@ def test_a_ring_that_wakes_after_an_early_replay_repeats_no_token_and_no_bill(
     plan = cluster.plan(EAST, WEST, stand_in=BRISK, limits={"lease_s": 10})
     run = start(plan, "--gateways", 2)
     run.load_up(60, LONG)
+    left_early = "ringserve_gateway_rings_left_early_total"
     with cluster.paused(host):
         time.sleep(pause_s)
+        # A head whose last report was idle is left after up to 0.9 s, by the gateways' ticks.
+        wait_for(lambda: any(metric(url, left_early) for url in cluster.gateways), "a replay", 1)
     run.answers(40)
     run.traffic.finish()
-    assert sum(metric(url, "ringserve_gateway_rings_left_early_total") for url in cluster.gateways)
     run.judge()
     report = run.assert_exact_usage()
     assert report.complete

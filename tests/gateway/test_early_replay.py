@@ -126,3 +126,19 @@ def test_a_head_that_falls_silent_before_it_has_reported_its_first_streams_is_le
     rig.report(1, first.ring.ring, running=0)
     stall(rig, first.ring.ring, 0.75, "head")
     assert is_left(rig, first.ring.ring)
+
+
+@pytest.mark.parametrize("to_tick_s", [0.01, 0.05, 0.1, 0.14, 0.16, 0.2, 0.24])
+@pytest.mark.parametrize(("running", "most_s"), [(1, 0.65), (0, 0.9)])
+def test_a_silent_head_is_left_in_time_wherever_the_ticks_fall(running, most_s, to_tick_s):
+    rig, [(_, first)] = cell()
+    rig.report(1, first.ring.ring, running=running)
+    rig.now += 0.25 - to_tick_s
+    rig.give(first, 2)
+    heard_at = rig.now
+    rig.silence(1, first.ring.ring)
+    rig.now += to_tick_s
+    while rig.now <= heard_at + most_s:
+        rig.call("tick")
+        rig.now += 0.25
+    assert rig.core.tally.rings_left_early == 1
