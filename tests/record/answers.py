@@ -21,6 +21,9 @@ def answers(r):
         r.check(marks == once, "4: an event repeated or skipped", call)
         if not call["done"]:
             is_over = call["code"] and len(want["texts"]) == 1 and call["finishes"]["0"]
+            # A client may itself leave between the finish reason and the final event.
+            left = [leg for leg in call["legs"] if leg["how"] == "left"]
+            is_over = is_over and not any(leg["finishes"].get("0") for leg in left)
             r.check(not is_over, "4: a cut answer has a finish reason", call)
             continue
         stock = call["legs"][0]["gateway"] == "stock"
