@@ -15,6 +15,7 @@ It follows [the earlier reading](check-of-0.14.0/second-reading.md), and covers 
 | The record's judge, `92c28b74` | As strict where the manual promises anything. Four problems that tell of the last seconds must now pass within 15 s of the traffic's end, with the models loaded. It would miss one that stays only under traffic, which the old look, made as the traffic ended, caught only by chance |
 | The record's judge, `d41b5ae2` | Sound. It counts from the drain's start, as the manual does, with 2 s for the log. A generation that never drained has lost the excuse. An answer that was sent 20 s before its cut is still excused, however new the drain |
 | The record's judge, `54078ac2` | Sound. Both outcomes are the manual's. The 410 needs a raced key, a takeover and a drain together. Any host that gave way since the last loads began excuses `no_standby`, even if it was sound |
+| `test_failover.py`'s early replay, after it failed in a full run | The test was wrong: it wanted in 0.8 s what the core gives in up to 0.9 s. The ring must now be left before it wakes, and a test of the core has the exact bounds. **One loss:** on real processes the bound is 1.8 s, so a shorter delay in the gateway's shell would pass. The search below had missed this test |
 | `97cb8544`, and the reader's wait in `ce1ddfab` | The same assertions |
 
 ## The simulator and the checker
@@ -29,7 +30,7 @@ It follows [the earlier reading](check-of-0.14.0/second-reading.md), and covers 
 | `72235015` | A freed host of an amended generation | Sound. It counts refused amendments too, as the earlier reading said |
 | `c32068f8` | A ring that returns while a lost host keeps its retired stage | Sound. It takes the loader's word that the ring returned, but not its word on where. Drills on real processes do not use it |
 | `eb329ae9` | A stopped ring's host, given up in a later generation, as a spare | Sound. It is the manual's rule, and the test convicts each missing condition |
-| `5dff6b49` | A planned host as a spare, if its stage first starts on a standby | **Too wide.** It freed the host at every earlier time, so a later load could excuse a misplaced stage. The commit "checker: a load frees no host before it was asked for" bounds that |
+| `5dff6b49` | A planned host as a spare, if its stage first starts on a standby | **Too wide.** It freed the host at every earlier time, so a later load could excuse a misplaced stage. `05abb5d8` bounds that |
 | `3b39ab5e`, `a8bea4d4`, `9f157216`, `a2794f88`, `37fafb1c`, `ebc851d3`, `bfd302a6`, `0889ebeb`, `e2935a66`, `c19caaad` | Nothing | Every kind of fault and every rule remains |
 
 The reader also read the product's commits from `5f66272b` to `54078ac2`, and found no bug in them.
@@ -68,6 +69,7 @@ From reading:
 - Outside the record, one test names a held generation with keys, and its keys have `canaries`. The drill holds none.
 - The strict expected failures that run real processes fail by a rule, and not by a race. A search found no server on a fixed port of a shared address.
 - The upgrade's streams outlast the restart by 15 s, and the interrupted `batch` has 700 of 1,200 lines left (one run each).
+- No other `time.sleep` outside the record is followed by a demand within 0.3 s of a timer's limit. Two tests need a lap within 0.2 or 0.3 s, and one needs an agent to start in 2.5 s.
 - The wait in `tests/faults/holders.py` that once timed out no longer needs a passing problem to stay. It did not fail here.
 
 **What remains:** the slow and starved cases of `test_sick.py` wait for a verdict that the loader rightly withholds while the whole machine is short of CPU.
