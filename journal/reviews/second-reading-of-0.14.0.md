@@ -16,6 +16,7 @@ It follows [the earlier reading](check-of-0.14.0/second-reading.md), and covers 
 | The record's judge, `d41b5ae2` | Sound. It counts from the drain's start, as the manual does, with 2 s for the log. A generation that never drained has lost the excuse. An answer that was sent 20 s before its cut is still excused, however new the drain |
 | The record's judge, `54078ac2` | Sound. Both outcomes are the manual's. The 410 needs a raced key, a takeover and a drain together. Any host that gave way since the last loads began excuses `no_standby`, even if it was sound |
 | `test_failover.py`'s early replay, after it failed in a full run | The test was wrong: it wanted in 0.8 s what the core gives in up to 0.9 s. The ring must now be left before it wakes, and a test of the core has the exact bounds. **One loss:** on real processes the bound is 1.8 s, so a shorter delay in the gateway's shell would pass. The search below had missed this test |
+| The record's judge, on a finish reason before the client left | Sound. The promise is about the final event, and no gateway cut that stream. The judge does not ask that such an answer has its whole text, nor did it when a client left for good |
 | `97cb8544`, and the reader's wait in `ce1ddfab` | The same assertions |
 
 ## The simulator and the checker
