@@ -107,14 +107,19 @@ and is refused if the log awaits another that has gone since. A first version se
 | 612213485765 (37fe2d4a) | [The checker missed that a later generation had freed a host](../bugs/hosts/checker-missed-a-freed-host.md) | The checker's error, mended |
 | 155716075602 (eb329ae9) | [Two hosts started their stages in an order that the checker did not expect](../bugs/hosts/checker-missed-a-freed-host.md) | The checker's error, mended |
 | 155716075785 (eb329ae9) | [A replaced host passed for a returned one](../bugs/hosts/stand-in-passed-for-a-returned-host.md) | Fixed |
+| 897590172586 (a3575ea0) | The checker took an old `Recovery` record for a new one | The checker's error, mended |
 
-Those came from 4,500 fresh seeds on 5f66272b (2 failed), and 16,200 on later commits as the fixes went in (4 failed). Another 400 were aimed at lost logs,
+All but the last came from 4,500 fresh seeds on 5f66272b (2 failed), and 16,200 on later commits as the fixes went in (4 failed). Another 400 were aimed at lost logs,
 made 513 recoveries and passed. That is still about 3 failures in 10,000, each with a new cause. Five of the six were about where a stage may run.
 
 In 976007506580, only the loader and h2 held the log. A new machine took the name h2, and its disk filled at record 27. The former machine came back, took the
 link for copies, confirmed two records and died. 1.7 s later the loader's disk was emptied, and the loader started from the new machine's copy.
 The mix already spared the loader's disk while a former machine ran. Now it also counts the name's copy as old if that machine dies with later records.
 The counts of 100 seeds from 46717139000 are the same before and after. The loader does not tell two machines of one name apart as holders, which the guarantees now say.
+
+In 897590172586, h3 was frozen with a page of the log in its socket, and every copy was then destroyed three times. h3 woke and wrote that page, and the loader
+started from it. It rightly halted on h1's later mark. But the page held an earlier `Recovery`, so the checker held the store to be sound again.
+Only a recovery that was first written after the last loss now ends that loss.
 
 `history` lacked an unload if a node's tombstone reached the leader before the standby's handover did. A handover now asks for the event. Noting every `unload` of a
 retired generation would be simpler, but such events decide whether a `promote` is a repeat. So the event is still missing if only nodes remember the unload.

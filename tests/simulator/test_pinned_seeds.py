@@ -42,3 +42,7 @@ def test_a_host_that_a_later_generation_has_freed_stands_by_for_its_earlier_plan
 @pytest.mark.parametrize("seed", [18624993016, 155716075602, 155716075785])
 def test_only_a_host_that_was_given_up_becomes_a_spare(tmp_path, seed):
     assert not simulate(seed, write_models(tmp_path)).failure
+
+
+def test_a_recovery_that_comes_back_with_an_old_copy_makes_no_store_sound(tmp_path):
+    assert not simulate(897590172586, write_models(tmp_path)).failure

@@ -26,6 +26,7 @@ class Recoveries:
         self._store = cluster.store
         self._is_unnoticed = False
         self._is_at_work = False
+        self._lost_at = 0.0
         cluster.store.on_write.append(self._written)
         cluster.store.on_loss.append(self._lost)
         cluster.site.on_join.append(self._node_joined)
@@ -58,7 +59,7 @@ class Recoveries:
 
     def _lost(self) -> None:
         state = self._store.state
-        self._is_unnoticed = False
+        self._is_unnoticed, self._lost_at = False, self._world.now
         self._cluster.site.limits.drained_in_copy = frozenset(state.resting_hosts)
         if state.halted:
             self._answer_alert()
@@ -70,8 +71,8 @@ class Recoveries:
             )
             self._world.reached["loader halted"] += 1
             self._answer_alert()
-        elif isinstance(record, records.Recovery):
-            self._store.is_lost = False
+        elif isinstance(record, records.Recovery) and self._store.written_at >= self._lost_at:
+            self._store.is_lost = False  # An earlier one may come back with an old copy.
         elif isinstance(record, records.KeysWaived):
             self._admit_lost_keys()
 
