@@ -5,6 +5,7 @@ failed, and the judge of [tests/record](../../tests/record/README.md) checked ev
 `ringserve reference`, and every bill against the record. The machine was crowded, so no time here is a benchmark.
 
 **No run showed a wrong, repeated or skipped token, a second answer or a wrong bill.** One misleading message was found and fixed.
+The runs on `a3575ea0` came after the last change to the serving code, and all of them were clean.
 
 ## Runs
 
@@ -23,7 +24,20 @@ PYTHONPATH=. python journal/reviews/final-record-of-features/replays.py /tmp/run
 | `deploy.py` | The same three moves by `deploy upgrade`, on the machines of tests/upgrade |
 | `real.py` | SmolLM2-135M in BF16 with flex work, and three sets of weights. Stages are killed, also in a reload. Three nodes' credentials are cut short in five ways, each across a restart of the loader, and then rewritten |
 
-| Run | Commit | Seed | Requests | Whole answers | Bills checked | Result |
+| Run on `a3575ea0` | Seed | Requests | Whole answers | Bills checked |
+|---|---|---|---|---|
+| `replays.py` | 10145 | 3,381 | 2,792 | 2,514 |
+| `flex.py` | 14035 | 3,586 | 2,863 | 2,677 |
+| | 25276 | 3,070 | 2,518 | 2,406 |
+| `upgrades.py rolling etcd 2` | 31925 | 3,345 | 2,316 | 2,110 |
+| `upgrades.py rolling postgres 1` | 27699 | 1,357 | 866 | 800 |
+| `upgrades.py stopped default 1` | 31769 | 675 | 497 | 446 |
+| `upgrades.py stopped postgres 1` | 27191 | 670 | 481 | 434 |
+| `deploy.py 2` | 15015 | 1,613 | 1,311 | 1,311 |
+| `deploy.py 1` | 3973 | 1,138 | 856 | 856 |
+| All | | 18,835 | 14,500 | 13,554 |
+
+| Earlier run | Commit | Seed | Requests | Whole answers | Bills checked | Result |
 |---|---|---|---|---|---|---|
 | `replays.py` | `5f66272b` | 8565 | 3,679 | 2,976 | 2,625 | Clean |
 | | `37fe2d4a` | 17502 | 2,854 | 2,320 | 2,108 | Clean |
@@ -45,30 +59,33 @@ The clients have no balancer, and all but the official ones give up if a connect
 
 ## Promises
 
+The counts are of all runs.
+
 | Promise | What the record shows |
 |---|---|
-| An early replay repeats, skips and bills nothing twice | Gateways left a ring early in 10 of 16 faults of one host. 1,341 bills have repeated rows, and each whole answer's bill has its exact tokens. 104 answers went on after losing their gateway. No stream was lost |
-| Flex work waits, and is not refused or lost | Of 8,137 whole flex answers in `flex.py`, 4,500 were `batch` lines. **No new flex request was refused, and no flex stream was lost.** Six unstreamed ones lost their connection with the killed gateway after their 200. 440 met a gateway that was down, or died before their 200 |
+| An early replay repeats, skips and bills nothing twice | Gateways left a ring early in 16 of 24 faults of one host. 2,015 bills have repeated rows, and each whole answer's bill has its exact tokens. 173 answers went on after losing their gateway. No stream was lost |
+| Flex work waits, and is not refused or lost | Of 12,552 whole flex answers in `flex.py`, 7,500 were `batch` lines. **No new flex request was refused, and no flex stream was lost.** Eight lost their connection with the killed gateway after their 200. 846 met a gateway that was down, or died before their 200 |
 | `batch` gives each line one output and one bill | Held for every line, through its own kill. Every bill has its tenant's tier |
-| `batch` stops after 10 minutes with no service, and continues | With a dead ring it stopped after 15 minutes, since it counts only failed tries. No line became an error. The same command then gave 600 right lines and exact bills, before and after `b0f54887` |
-| A key's limits hold | The tenant with a rate got 70 to 80% of its allowance, and 429s. The one with `sessions` got 429s. `models` gave a 403 on four APIs, and hid the model in `/metrics` |
+| `batch` stops after 10 minutes with no service, and continues | With a dead ring it stopped after 15 minutes, since it counts only failed tries. No line became an error. The same command then gave 600 right lines and exact bills, in three runs, the last on `a3575ea0` |
+| A key's limits hold | The tenant with a rate got 67 to 80% of its allowance, and 429s. The one with `sessions` got 429s. `models` gave a 403 on four APIs, and hid the model in `/metrics` |
 | A rolling upgrade loses no stream | Held with one ring and two, on all three stores. No request got a 429 or 503 |
 | Old data opens whole | The old release's bills, closed periods and loads stayed the same, and its keys got no second answer |
 | A real model's answer is bit-identical | Texts and scores equalled `ringserve reference` in BF16. Of those answers, 452 were flex work |
 | All builds of the kernel give the same bits | The AVX2, AVX-512 and AVX-512 BF16 builds gave the same scores for 466 tokens on an Intel Xeon |
 | A node keeps its credential while the file is truncated | All nodes rejoined each time, and a reload ended meanwhile |
-| It installs and serves | At `37bc310f`: `scripts/start` in a fresh clone, `--replicated` with etcd 3.4.23, a wheel, and a `git+file://` URL, which also served SmolLM2. Each answer equalled the reference, SmolLM2's once it was given a seed |
+| It installs and serves | At `37bc310f` and `a3575ea0`: `scripts/start` in a fresh clone, `--replicated` with etcd 3.4.23, a wheel, and a `git+file://` URL, which also served SmolLM2. Each answer equalled the reference, SmolLM2's once it was given a seed |
+| `scripts/test` passes in a fresh clone | At `a3575ea0`, on 10 cores and in 8 minutes with its install: the linters, and 6,209 tests. 407 were skipped, and 17 failed as expected |
 | The tutorial works as written | Its commands gave its outputs, at `5f66272b` |
 
 ## Faults
 
-- With a dead ring, `batch` said "cannot reach a gateway", though the gateway was up. `42747944` changed the message.
+- With a dead ring, `batch` said "cannot reach a gateway", though the gateway was up. `42747944` changed the message, and the last run showed the new one.
 
 ## Runs that were not clean
 
 - **`flex.py`, seed 7053.** The script sent `max_tokens` to `/v1/responses`. The judge also knew neither that more choices than a tenant's
   `sessions` get a 400, nor that a returned host stands by for every ring that shared its stand-in. The manual states both. The script now
-  excuses those two cases, and another model has read that change. It also moved the gateways' faults into the batch's time.
+  excuses those two cases, and another model has read that change. At its request, the second was narrowed to hosts of the first plan's rings. It also moved the gateways' faults into the batch's time.
 - **`real.py`, seed 11299.** The ring was overloaded. Four unstreamed flex requests for 200 to 400 tokens outlasted the clients' 240 s, which
   the judge calls a hang. The manual lets flex work wait for any time. Each had run rows, had then started over on newer weights, and was
   billed no token. The rule and the rate are unchanged.
@@ -76,9 +93,10 @@ The clients have no balancer, and all but the official ones give up if a connect
 
 ## Not checked
 
+- `real.py`, the kernel's builds and the tutorial on `a3575ea0`. There, SmolLM2 answered only one request.
 - Separate machines, real systemd or ssh, and the pause that a stream sees.
 - An upgrade from `c4cf386d` on its replicated store, which needs Patroni.
 - The flex queue's limit of 8,192 requests, since the limit on open files could not be raised.
-- That a tenant never exceeds its `sessions`. Only the refusals were counted.
+- That a tenant never exceeds its `sessions`. In one run it had at most 9 streams at once, where two rings allow 12.
 - BF16 against any bound. Its scores were at most 0.15 from float32 in `transformers`.
 - The kernel's plain build, which did not finish in 100 s, and any AMD processor.
