@@ -46,3 +46,7 @@ def test_only_a_host_that_was_given_up_becomes_a_spare(tmp_path, seed):
 
 def test_a_recovery_that_comes_back_with_an_old_copy_makes_no_store_sound(tmp_path):
     assert not simulate(897590172586, write_models(tmp_path)).failure
+
+
+def test_an_unload_with_no_copy_is_delayed_if_only_a_standby_loader_remembers_it(tmp_path):
+    assert not simulate(166946360518, write_models(tmp_path)).failure

@@ -1,10 +1,11 @@
 """One run's nodes, drawn from its seed, and what it means for them to have converged."""
 
+from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
 from ringserve.loader.journal import handover
-from ringserve.loader.journal.records import Noted, Record
+from ringserve.loader.journal.records import Noted, Record, TermBegan
 from ringserve.loader.journal.state import State
 from ringserve.log.holders import LOADER
 from ringserve.proof.history import StageProcess, UnloadCommand
@@ -54,7 +55,16 @@ class Cluster:
             self.start_agent(name, name, Disk())
         self.operator = Operator(site, list(self.agents))
         self.lost_unloads: set[UnloadCommand] = set()
-        self.store.on_write.append(self._find_unload)
+        self.store.on_write += self._find_unload, self._note_delays
+
+    def _note_delays(self, record: Record) -> None:
+        """A new leader cannot know of an unload with no copy that only another loader remembers."""
+        if isinstance(record, TermBegan):
+            alone = self._pending() - {e.generation for e in self.store.pending[record.loader]}
+            self.lost_unloads |= self._unremembered(lambda each: each.generation in alone)
+
+    def _pending(self) -> set[int | None]:
+        return {event.generation for events in self.store.pending.values() for event in events}
 
     def _find_unload(self, record: Record) -> None:
         """An unload that seemed lost may have survived in a disk's unconfirmed records."""
@@ -103,21 +113,26 @@ class Cluster:
 
     def note_lost_retirements(self) -> None:
         """After a disk is lost, record the unloads that no surviving copy remembers."""
+        limits, kept = self.site.limits, self._pending()
+        limits.keep_fences(self._copies_in_reach())
+        self.lost_unloads |= self._unremembered(
+            lambda each: (
+                limits.may_lose_unload(each.generation, each.at) and each.generation not in kept
+            )
+        )
+
+    def _unremembered(self, is_at_risk: Callable[[UnloadCommand], bool]) -> set[UnloadCommand]:
         memories = [agent.disk.known for agent in self.agents.values()]
         memories += [gateway.core.rings.known for gateway in self.gateways.values()]
         memories += [agent.core.known for agent in self.agents.values() if agent.alive]
         copies = [known.tombstones for known in memories if known]
         copies.append(self.store.state.tombstones)
-        self.site.limits.keep_fences(self._copies_in_reach())
-        kept = {event.generation for events in self.store.pending.values() for event in events}
-        self.lost_unloads.update(
+        return {
             event
             for event in self.world.history
-            if isinstance(event, UnloadCommand)
-            and self.site.limits.may_lose_unload(event.generation, event.at)
-            and not (event.error or event.generation in kept)
-            and not any(copy.covers_generation(event.generation) for copy in copies)
-        )
+            if isinstance(event, UnloadCommand) and not event.error and is_at_risk(event)
+            if not any(copy.covers_generation(event.generation) for copy in copies)
+        }
 
     def _copies_in_reach(self) -> list[Tombstones]:
         """The tombstones of the journal, and of every node that can reach a loader now."""
