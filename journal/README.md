@@ -246,6 +246,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [A record of the one log under faults](reviews/record-of-the-one-log.md) | 2027-01-10 |  |
 | [Weights and requests of 0.11.0, in use](reviews/weights-and-requests-in-use.md) | 2027-01-10 |  |
 | [The independent check of 0.14.0](reviews/check-of-0.14.0/README.md) | 2027-01-10 | Flex work, native links, upgrades and `batch` |
+| [The final record](reviews/final-record.md) | 2027-01-10 | The five promises, at 800 sessions and on each store |
 | [A last reading of 0.14.0](reviews/second-reading-of-0.14.0.md) | 2027-01-10 | The changed checks, and tests that fail by chance |
 | [The independent check of 0.12.0](reviews/check-of-0.12.0/README.md) | 2027-01-10 | With its scripts, and the changed fault tests |
 | [The finds of 0.8.0 and 0.10.0, run again](reviews/earlier-finds-again.md) | 2027-01-10 | No script shows its bug on 0.14.0 |
