@@ -32,6 +32,8 @@ It follows [the earlier reading](check-of-0.14.0/second-reading.md), and covers 
 | `c32068f8` | A ring that returns while a lost host keeps its retired stage | Sound. It takes the loader's word that the ring returned, but not its word on where. Drills on real processes do not use it |
 | `eb329ae9` | A stopped ring's host, given up in a later generation, as a spare | Sound. It is the manual's rule, and the test convicts each missing condition |
 | `5dff6b49` | A planned host as a spare, if its stage first starts on a standby | **Too wide.** It freed the host at every earlier time, so a later load could excuse a misplaced stage. `05abb5d8` bounds that |
+| `9a5db010` | A halt after a loss, though an older recovery came back with an old copy | Sound. Confirmed records were really lost after that recovery |
+| The delayed unload, seed 166946360518 | An unload with no copy that, as a term begins, only another loader remembers | Sound, but wider than need be: the checker drops that unload for the whole run, and not only until its handover. The run must still hand it over and settle. The guarantees now say "fail" for "are lost", which states the limit more widely |
 | `3b39ab5e`, `a8bea4d4`, `9f157216`, `a2794f88`, `37fafb1c`, `ebc851d3`, `bfd302a6`, `0889ebeb`, `e2935a66`, `c19caaad` | Nothing | Every kind of fault and every rule remains |
 
 The reader also read the product's commits from `5f66272b` to `54078ac2`, and found no bug in them.
