@@ -109,8 +109,9 @@ and is refused if the log awaits another that has gone since. A first version se
 | 155716075785 (eb329ae9) | [A replaced host passed for a returned one](../bugs/hosts/stand-in-passed-for-a-returned-host.md) | Fixed |
 | 897590172586 (a3575ea0) | The checker took an old `Recovery` record for a new one | The checker's error, mended |
 | 166946360518 (9a5db010) | An unload with no copy was delayed by a blackout | A stated limit, which the checker now knows |
+| 166946364365 (9a5db010) | After a recovery, the ledger ignored a run with an empty log | Fixed |
 
-All but the last two came from 4,500 fresh seeds on 5f66272b (2 failed), and 16,200 on later commits as the fixes went in (4 failed). Another 400 were aimed at lost logs,
+The first eight came from 4,500 fresh seeds on 5f66272b (2 failed), and 16,200 on later commits as the fixes went in (4 failed). Another 400 were aimed at lost logs,
 made 513 recoveries and passed. That is still about 3 failures in 10,000, each with a new cause. Five of the six were about where a stage may run.
 
 In 976007506580, only the loader and h2 held the log. A new machine took the name h2, and its disk filled at record 27. The former machine came back, took the
@@ -125,6 +126,9 @@ Only a recovery that was first written after the last loss now ends that loss.
 In 166946360518, l2 took an unload while two of three holders were destroyed, and said that it had no copy yet. Only h2 heard of it, and h2's machine was replaced.
 After a blackout l1 led, and started that generation's stages. l2 handed the unload over 1.4 s later. The guarantees state that delay, but the checker
 excused only the loss of the loader's disk. It now also excuses an unload that, as a term begins, only another loader remembers. The run still cannot settle until it is handed over.
+
+In 166946364365, a gateway sent one token and lost power before its first checkpoint. Every copy of the store was then lost. The ledger took an empty log of an unknown run
+for that of a node which never reached a loader. The report had the gap of the store's loss, so it never claimed to be complete, but it had no gap for that gateway. Now it has.
 
 `history` lacked an unload if a node's tombstone reached the leader before the standby's handover did. A handover now asks for the event. Noting every `unload` of a
 retired generation would be simpler, but such events decide whether a `promote` is a repeat. So the event is still missing if only nodes remember the unload.

@@ -50,3 +50,7 @@ def test_a_recovery_that_comes_back_with_an_old_copy_makes_no_store_sound(tmp_pa
 
 def test_an_unload_with_no_copy_is_delayed_if_only_a_standby_loader_remembers_it(tmp_path):
     assert not simulate(166946360518, write_models(tmp_path)).failure
+
+
+def test_after_a_recovery_a_run_that_lost_power_with_an_empty_log_has_a_gap(tmp_path):
+    assert not simulate(166946364365, write_models(tmp_path)).failure

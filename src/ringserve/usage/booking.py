@@ -234,8 +234,8 @@ class Booking:
 
     def _close(self, arrival: Arrival, closed: Closed, at: float) -> None:
         is_known = closed.run in self._accounts or read_accounts(self._db, [closed.run])
-        if not (closed.length or is_known):
-            return  # It never reached a loader.
+        if not (closed.length or is_known or (self._head.lost_at and not closed.whole)):
+            return  # It never reached a loader. After a recovery, only the lost journal could say.
         account = self._account(arrival, closed.run)
         if closed.run == arrival.report.run:
             account.whole = True
