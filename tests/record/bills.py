@@ -62,7 +62,10 @@ def _bill(r, line, own):
     r.check(fits, "5: bill", call, line, got, count)
     if line["prompt_tokens"] or not may_lack_tokens:
         owner = line["tenant"], line["model"]
-        r.check(owner == (call["tenant"], body["model"]), "5: another's bill", call, line)
+        # Only the store and a generation's hosts know its model's name.
+        is_unnamed = "the store" in lost and not hosts
+        models = {body["model"], *[f"#{call['generation']}"] * is_unnamed}
+        r.check(owner[0] == call["tenant"] and owner[1] in models, "5: another's bill", call, line)
     ahead = body["max_tokens"] * choices if body["stop"] else count
     unread = choices if body["max_tokens"] else len(body["prompts"])
     r.check(line["rows"] <= prompt + ahead - unread, "5: too many rows", call, line)
