@@ -541,6 +541,25 @@ def test_a_host_is_free_from_the_start_only_if_its_stage_first_starts_on_a_stand
     assert ((3, "misplaced stage") not in rules(dict(enumerate(events)))) == is_allowed
 
 
+@pytest.mark.parametrize(
+    ("rolls_back", "began_on", "moved_to", "is_allowed"),
+    [(2, "s1", "h2", True), (0, "s1", "h2", False), (2, "h3", "h2", False), (2, "s1", "h1", False)],
+)
+def test_a_rollback_that_began_on_a_standby_may_return_to_the_host_of_its_plan(
+    models, rolls_back, began_on, moved_to, is_allowed
+):
+    written = (ring("east", "h1 h2", 4, standby="s1"),)
+    placed = (ring("east", f"h1 {began_on}", 4, standby="s1"),)
+    events = [
+        LoadCommand(0, 1, models[1], written, 1, True),
+        Fault(2, 8, "pause", "agent", "h2"),
+        LoadCommand(4, 4, models[1], placed, 2, False, rolls_back=1),
+        LoadCommand(6, 6, models[1], placed, 3, False, rolls_back=rolls_back),
+        Processes(9, (StageProcess(3, "east", 1, moved_to, 1),)),
+    ]
+    assert ((3, "misplaced stage") not in rules(dict(enumerate(events)))) == is_allowed
+
+
 @pytest.mark.parametrize(("loaded_at", "is_allowed"), [(4, True), (20, False)])
 def test_a_load_frees_no_host_before_it_was_asked_for(models, loaded_at, is_allowed):
     mine, theirs = (ring("east", "h1", 4, standby="s1"),), (ring("east", "h3", 4, standby="s1"),)

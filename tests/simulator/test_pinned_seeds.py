@@ -54,3 +54,7 @@ def test_an_unload_with_no_copy_is_delayed_if_only_a_standby_loader_remembers_it
 
 def test_after_a_recovery_a_run_that_lost_power_with_an_empty_log_has_a_gap(tmp_path):
     assert not simulate(166946364365, write_models(tmp_path)).failure
+
+
+def test_a_rollback_that_began_on_a_standby_may_move_to_the_recovered_host_of_its_plan(tmp_path):
+    assert not simulate(166946364741, write_models(tmp_path)).failure

@@ -110,6 +110,8 @@ class LoadCommand(Struct, frozen=True, tag=True):
     """The model's name in requests. A history with only one model may leave it out."""
     past_rings: tuple[Ring, ...] = ()
     """If `rings` is empty because of amendments: every ring that the generation has had."""
+    rolls_back: int = 0
+    """If the loader made this load: the earlier generation that it loads again."""
 
 
 class UnloadCommand(Struct, frozen=True, tag=True):

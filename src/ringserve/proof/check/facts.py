@@ -80,7 +80,7 @@ class Facts:
         if self.faults and self.faults[0].at <= at:
             rings = (r for load in self.loads if load.generation == generation for r in load.rings)
             for each in (each for each in rings if each.name == ring and each.standby):
-                hosts.update(each.standby)
+                hosts.update(each.standby, self._relieved_earlier(generation, each))
                 hosts.update(self._relieved(generation, each, at, hosts))
                 for number, other in self._sharing(generation, each):
                     hosts.update(self._relieved(number, other, at, {*hosts, *other.standby}))
@@ -100,6 +100,16 @@ class Facts:
                 found.add(ring.stages[index].host)
             started.add(index)
         return found - spares
+
+    def _relieved_earlier(self, generation: int, ring: Ring) -> set[str]:
+        """The hosts of the plan that the loader went back to, whose standbys it put in at once."""
+        found: set[str] = set()
+        while load := self.first_load.get(generation := self.first_load[generation].rolls_back):
+            for past in load.rings or load.past_rings:
+                if past.name == ring.name and past.same_slices(ring):
+                    pairs = zip(past.stage_hosts, ring.stage_hosts, strict=True)
+                    found.update(old for old, new in pairs if new in past.standby)
+        return found.difference(ring.hosts)
 
     def _relieved_later(self, generation: int, ring: Ring, at: float) -> set[str]:
         """The hosts that the ring has left by stopping, and whose later stages have moved."""

@@ -9,6 +9,8 @@ has given up is old until it is deleted or has caught up.
 from collections import defaultdict
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from ringserve.loader.journal import records, stored
 from ringserve.loader.journal.state import State
 from ringserve.log.disk import Extent
@@ -138,7 +140,7 @@ class Store:
             now, plan, number = self._world.now, load.plan, load.generation
             name = self._site.model(plan.name)
             command = LoadCommand(now, now, plan.model, plan.rings, number, False, name=name)
-            self._world.history.append(command)
+            self._world.history.append(replace(command, rolls_back=load.rolls_back))
 
     def snapshot(self) -> Snapshot:
         return tuple(self.log), {machine: copy.image for machine, copy in self.disks.items()}
