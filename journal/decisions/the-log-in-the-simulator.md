@@ -110,6 +110,9 @@ and is refused if the log awaits another that has gone since. A first version se
 | 897590172586 (a3575ea0) | The checker took an old `Recovery` record for a new one | The checker's error, mended |
 | 166946360518 (9a5db010) | An unload with no copy was delayed by a blackout | A stated limit, which the checker now knows |
 | 166946364365 (9a5db010) | After a recovery, the ledger ignored a run with an empty log | Fixed |
+| 166946364741 (9a5db010) | The loader's own rollback began on a standby, and then moved to the recovered host of its plan | The checker's error, mended |
+
+The last four came from 6,000 seeds on a3575ea0 (1 failed) and 10,000 on 9a5db010 (3 failed). Another 4,000 on 54078ac2 passed.
 
 The first eight came from 4,500 fresh seeds on 5f66272b (2 failed), and 16,200 on later commits as the fixes went in (4 failed). Another 400 were aimed at lost logs,
 made 513 recoveries and passed. That is still about 3 failures in 10,000, each with a new cause. Five of the six were about where a stage may run.

@@ -130,3 +130,9 @@ So the rule can convict a sound run on a crowded machine, and two minutes is bar
 - The end of a gateway's one-day lease, retention, wrong clocks, and a log of real size.
 - The loss of most copies of the store, rotation and amendments as scenes of their own. [An earlier record](record-of-the-one-log.md) has them.
 - Tools, schemas, thinking, the control API, deployment, the live page and hostile nodes.
+
+## Added by the author of the last change
+
+`71ea0ac8` came after that record. It adds a usage gap after `recover`. So `losses`, `replicated-losses` and `total-loss` ran once each on it, with 524 requests.
+The first two were clean. In the third, the store and both hosts of the ring lost their disks, and four bills had the right tenant and tokens under the model `#1`.
+The manual gives that for an unknown name. The judge now allows it only if the store's gap covers the request, and no host of its generation is known.
