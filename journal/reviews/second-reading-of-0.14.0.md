@@ -17,6 +17,7 @@ It follows [the earlier reading](check-of-0.14.0/second-reading.md), and covers 
 | The record's judge, `54078ac2` | Sound. Both outcomes are the manual's. The 410 needs a raced key, a takeover and a drain together. Any host that gave way since the last loads began excuses `no_standby`, even if it was sound |
 | `test_failover.py`'s early replay, after it failed in a full run | The test was wrong: it wanted in 0.8 s what the core gives in up to 0.9 s. The ring must now be left before it wakes, and a test of the core has the exact bounds. **One loss:** on real processes the bound is 1.8 s, so a shorter delay in the gateway's shell would pass. The search below had missed this test |
 | The record's judge, on a finish reason before the client left | Sound. The promise is about the final event, and no gateway cut that stream. The judge does not ask that such an answer has its whole text, nor did it when a client left for good |
+| The record's judge, `de238b65` | Sound. The manual says that an unknown name shows as `#` and a number. The store must be lost, and the tenant and generation still right. That no host's rows survived is the report's own word, and is not checked against the faults |
 | `97cb8544`, and the reader's wait in `ce1ddfab` | The same assertions |
 
 ## The simulator and the checker
@@ -33,10 +34,11 @@ It follows [the earlier reading](check-of-0.14.0/second-reading.md), and covers 
 | `eb329ae9` | A stopped ring's host, given up in a later generation, as a spare | Sound. It is the manual's rule, and the test convicts each missing condition |
 | `5dff6b49` | A planned host as a spare, if its stage first starts on a standby | **Too wide.** It freed the host at every earlier time, so a later load could excuse a misplaced stage. `05abb5d8` bounds that |
 | `9a5db010` | A halt after a loss, though an older recovery came back with an old copy | Sound. Confirmed records were really lost after that recovery |
-| The delayed unload, seed 166946360518 | An unload with no copy that, as a term begins, only another loader remembers | Sound, but wider than need be: the checker drops that unload for the whole run, and not only until its handover. The run must still hand it over and settle. The guarantees now say "fail" for "are lost", which states the limit more widely |
+| `cc1983d1` | An unload with no copy that, as a term begins, only another loader remembers | Sound, but wider than need be: the checker drops that unload for the whole run, and not only until its handover. The run must still hand it over and settle. The guarantees now say "fail" for "are lost", which states the limit more widely |
+| `cb39d440` | A load that the loader made may move to the host whose standby it began on | Sound. That host must be in the plan that it went back to, at the same stage. Three near misses convict |
 | `3b39ab5e`, `a8bea4d4`, `9f157216`, `a2794f88`, `37fafb1c`, `ebc851d3`, `bfd302a6`, `0889ebeb`, `e2935a66`, `c19caaad` | Nothing | Every kind of fault and every rule remains |
 
-The reader also read the product's commits from `5f66272b` to `54078ac2`, and found no bug in them.
+The reader also read the product's commits from `5f66272b` to `54078ac2`, and `71ea0ac8`. It found no bug in them.
 
 ## Failures by chance
 
