@@ -18,6 +18,8 @@ from pathlib import Path
 
 from ring_table import rate_for
 
+from ringserve.proof.bench.report import scene_lines
+
 NEW = Path(__file__).resolve().parents[2]
 TRACE = os.environ.get("TRACE_FILE", "mooncake_conversation.jsonl")
 SHAPED = "--link 10 --set stand_in.device_gb=73"
@@ -25,6 +27,8 @@ SHAPED = "--link 10 --set stand_in.device_gb=73"
 CHAT = f"overload {SHAPED} --load-s 0"
 SHORT = "--warm 40 --window 60 --tail 8"
 STALLS = f"{CHAT} {SHORT} --stalled 0.09 --stall-ms 200 --stall-hosts"
+RELOAD = f"--reload {SHAPED} --warm 100 --tail 15 --check-idly"
+LOST = f"--fault lose-host {SHAPED} --warm 70 --window 45 --event-at 5 --tail 8 --check-idly"
 # The options, and the load to offer between two times.
 CASES = {
     "single": (f"single {SHAPED} --load-s 0 --window 8", None),
@@ -37,14 +41,30 @@ CASES = {
     "slow": (f"{CHAT} {SHORT} --slow 5", None),
     "stall-one": (f"{STALLS} one", (2500, 40, 100)),
     "stall-all": (f"{STALLS} all", (2500, 40, 100)),
+    "stalled": (f"chat {RELOAD} --stalled 0.09", (3850, 100, 330)),
+    "4000": (f"chat {RELOAD}", (4000, 100, 305)),
+    "4400": (f"chat {RELOAD}", (4400, 100, 305)),
+    "overload": (f"overload {SHAPED} --check-idly", None),
+    "lost": (f"fault {LOST}", None),
+    "flex-reload": (f"flex {RELOAD} --warm 90 --tail 10", (3000, 90, 290)),
+    "flex-lost": (f"flex {LOST}", (3000, 70, 115)),
+    "cell-loss": ("cell --slowed 10 --scene lose-host,ring-and-gateway", None),
+    "cell-sick": ("cell --rings 10 --slowed 6 --scene sick,lose-tenth", None),
+    "cell-crowd": ("cell --rings 4 --slowed 5 --scene crowd,overload", None),
 }
 FIELDS = (
     "off={offered_tokens_per_s:.0f} good={good_share:.1%}",
     "g/s={good_tokens_per_s:.0f} t/s={tokens_per_s:.0f} {why}",
     "small={small_tenant[good_share]:.0%}",
     "{sizes}",
+    "w10={worst_10_s[good_share]:.0%} len={reload[took_s]:.0f}",
+    "flex={flex[tokens_per_s]:.0f},{flex[failed]}",
+    "pause={fault[longest_gap_ms][p50]:.0f},{fault[longest_gap_ms][p99]:.0f}",
+    "tr={fault[trouble_s]} ref={fault[refused]} lost={fault[lost]}",
+    "bill={usage[complete]:d},{usage[wrong]!s:.60}",
     "gap={mean_gap_ms[p50]:.1f} ft={first_token_ms[p50]:.0f},{first_token_ms[p99]:.0f}",
     "cpu={cpu_us_per_row[total]:.0f}",
+    "busy={machine[busy]:.0%}",
     "st={machine[steal]:.1%} wr={wrong}/{checked}",
 )
 
@@ -60,7 +80,8 @@ def line(name, figures):
     for field in FIELDS:
         with suppress(KeyError, TypeError, ValueError):
             parts.append(field.format_map(figures))
-    return " ".join(parts)
+    scenes = (": ".join(each) for scene in figures.get("scenes", ()) for each in scene_lines(scene))
+    return "\n".join([" ".join(parts), *scenes])
 
 
 def command(case):
