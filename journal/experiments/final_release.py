@@ -5,6 +5,7 @@ Usage: NEW/.venv/bin/python NEW/journal/experiments/final_release.py SEED LIMIT_
 A lane is CORES:CASE,CASE... Run it in the old checkout and then in the new one, three times.
 The cluster is that of the checkout that it runs in, and the client is always the new one's.
 A lane CORES:OLD_CASES/NEW_CASES differs between the two, and `+CASE` is always the new cluster.
+Each `@` after a case gives it another seed. TRACE_FILE names Mooncake's trace.
 """
 
 import json
@@ -85,13 +86,13 @@ def line(name, figures):
 
 
 def command(case):
-    name = case.lstrip("+")
+    name = case.strip("+@")
     options, load = CASES[name]
-    own_seed = seed + list(CASES).index(name)
+    own_seed = seed + list(CASES).index(name) + 1000 * case.count("@")
     options += f" --seed {own_seed} --json"
     if load:
         options += f" --rate {rate_for(own_seed, *load)}"
-    if name == case and Path.cwd() != NEW:
+    if "+" not in case and Path.cwd() != NEW:
         options += f" --command {Path.cwd()}/.venv/bin/ringserve"
     options += " " + os.environ.get("MORE_OPTIONS", "")
     return [sys.executable, "-m", "ringserve", "bench", *options.split()]
@@ -105,7 +106,7 @@ def take(lane):
         argv = ["taskset", "-c", cores, *limit, *command(case)]
         done = subprocess.run(argv, capture_output=True, text=True)
         try:
-            shown = line(case.lstrip("+"), json.loads(done.stdout.splitlines()[-1]))
+            shown = line(case.strip("+@"), json.loads(done.stdout.splitlines()[-1]))
         except (ValueError, IndexError, KeyError):
             shown = "no figures"
         failure = f" FAILED {done.returncode} {done.stderr[-120:]}" if done.returncode else ""
