@@ -219,6 +219,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Where the time goes in a cell](measurements/where-the-time-goes-cell.md) | 2027-01-10 |  |
 | [Figures that were not timed again](measurements/figures-not-timed-again.md) | 2027-01-10 | The manual's older figures |
 | [One ring at 0.14.0: a reload, overload, a lost host and flex work](measurements/ring-0.14.0.md) | 2027-01-10 |  |
+| [The last release, beside 0.10.0](measurements/final-release.md) | 2027-01-10 |  |
 
 ## Reviews
 

@@ -49,9 +49,12 @@ CASES = {
     "lost": (f"fault {LOST}", None),
     "flex-reload": (f"flex {RELOAD} --warm 90 --tail 10", (3000, 90, 290)),
     "flex-lost": (f"flex {LOST}", (3000, 70, 115)),
-    "cell-loss": ("cell --slowed 10 --scene lose-host,ring-and-gateway", None),
-    "cell-sick": ("cell --rings 10 --slowed 6 --scene sick,lose-tenth", None),
-    "cell-crowd": ("cell --rings 4 --slowed 5 --scene crowd,overload", None),
+    "cell-host": ("cell --slowed 8 --scene lose-host", None),
+    "cell-sick": ("cell --rings 5 --slowed 5 --scene sick", None),
+    "cell-overload": ("cell --rings 2 --slowed 4 --scene overload", None),
+    "cell-crowd": ("cell --rings 2 --slowed 4 --scene crowd", None),
+    "cell-both": ("cell --rings 4 --slowed 4 --scene ring-and-gateway", None),
+    "cell-tenth": ("cell --rings 10 --slowed 3 --scene lose-tenth", None),
 }
 FIELDS = (
     "off={offered_tokens_per_s:.0f} good={good_share:.1%}",
