@@ -2,8 +2,9 @@
 
 - **The release's own commit was timed only on a starved machine,** with 8 to 38% of the CPU time stolen in every turn. So those runs neither meet nor refute a target.
   It was better than 0.10.0 in every pair, but it also had less stolen in most of them. The manual's quiet figures are of earlier commits, which [the last section](#each-missed-target) links.
-- Of the other workloads, none has a lower good share than with 0.10.0, in the one fair pair. Three have [another figure that is worse](#nothing-won-at-anothers-cost).
-- Issue 71's scenes were not run on the release.
+- Of the other workloads on the usual ring, none has a lower good share than with 0.10.0, in the one fair pair. Three have [another figure that is worse](#nothing-won-at-anothers-cost).
+- **A ring whose stages have one layer each is far worse than with 0.10.0.** At about 2,700 tokens/s it is 5% good, and with two layers it is 100% good. `bench cell` has such stages, so [its scenes](#a-cell) are 0 to 6% good.
+- On 32 rings, every stream of a lost host paused for under 2 s, in one run.
 - Every answer was checked, and none was wrong.
 
 ## Method
@@ -190,7 +191,34 @@ Stalls of 200 ms on each host at its own times were not run. [They stop a ring f
 
 ## A cell
 
-No cell was timed on the release.
+Each scene ran **once**, on `f847d783`, whose serving path is the release's. Three cells ran side by side, with 61 to 68% of the cores busy and at most 0.1% stolen. Only the first had room for 32 rings.
+The seeds were 710352000, 710353100 and 710354200, plus each case's offset. No stream was lost, and all 87,568 answers and their bills were right. 0.10.0 was not run again, so its figures are [the journal's](../decisions/a-cell-on-one-machine.md#the-scenes-before-and-after).
+
+| Scene | Rings; slowed | Offered, a ring | Good, % | Median gap, ms | Result | Target | 0.10.0 |
+|---|---|---|---|---|---|---|---|
+| `lose-host` | 32; 8 | 2,707 | **5.8** | 245 | **All 463 streams within 2 s:** median 1.0 s, longest 1.9 | 98% | 0% within 2 s, but 99.5% good at 159 ms |
+| `sick` | 5; 4 | 2,690 | **0.3** | 247 | Misses: 0; 179; 2,167 | 99% good | 91%, on light rings |
+| `overload` | 2; 4 | 19,409, with retries | **0.0** | 326 | 3,680 tokens/s a ring, none good | 4,000 good; 85% of later turns | 2,942; 17%, on light rings |
+| `crowd` | 2; 4 | 12,614, with retries | **0.0** | 300 | Never back | 10 s | 10 s, on light rings |
+| `lose-tenth` | 10; 3 | 2,823 | **0.8** | 297 | Never back. 67% of 462 streams within 2 s; the longest 3.9 s | 85%; 15 s | 92%, on light rings with no gateway lost |
+| `ring-and-gateway` | 4; 4 | 2,743 | **0.1** | 294 | 593 streams lost both: median 10.2 s, p99 32, longest 35 | 15 s | Minutes |
+
+In `lose-tenth`, 407 streams lost both, with a median of 10.1 s and a p99 of 27.
+
+### The cause: stages of one layer
+
+To save arithmetic, a cell's stage has one layer that takes as long as Tessaly's eight. [Prefill pauses only between layers](../decisions/pauses.md), so there a microbatch waits for whole steps of prefill.
+0.10.0 timed its rounds instead. These four ran side by side at full speed, with equal costs for a stage and the seed 55120931. At most 1.2% was stolen, and none of 6,032 answers was wrong.
+
+| `bench cell --rings 1` with | Layers a stage | Offered | Good, % | Median gap, ms |
+|---|---|---|---|---|
+| Its defaults | 1 | 2,739 | **5.0** | 219 |
+| `--layers 24 --batch-ms 4 --row-us 20` | 2 | 2,976 | 100 | 177 |
+| `--layers 48 --batch-ms 2 --row-us 10` | 4 | 2,992 | 100 | 166 |
+| `--layers 96 --batch-ms 1 --row-us 5` | 8 | 3,019 | 100 | 166 |
+
+So neither slowed time nor the cell's size is needed for it. This is a loss in the product, for plans with one slow layer a stage, and it is **not mended**. It very likely explains the
+[237 ms of an earlier run](../decisions/a-cell-on-one-machine.md#the-scenes-before-and-after), which we had suspected of being disturbed. The scenes should be run again with the last row's options. There was no time for that.
 
 ## Each missed target
 
@@ -213,4 +241,12 @@ The head did shrink, from 8,223 lines of Python to about 7,300. [The entry on fl
 
 ### A cell
 
-[The run of 84 rings](where-the-time-goes-cell.md#what-stands-in-the-way) missed every target, and has the causes and the limits.
+| Target | Measured | Limit | Cause |
+|---|---|---|---|
+| A lost host: 98% within 2 s | Met on 32 rings in one run. [84 starved rings](where-the-time-goes-cell.md#the-scenes) had 50 to 70% | | There, probably [replays in herds](where-the-time-goes-cell.md#4-replays-went-in-herds), since mended. That is a guess |
+| A fifth sick: 99% good | 0.3%. Light rings had [99.8%](../decisions/routing-by-strain.md#figures) | The sound rings must carry 4,000 each, of 5,520 | Stages of one layer hide all else. **It is not known whether real rings of several layers meet this, or the next three** |
+| Overload: 4,000 good a ring, and 85% of later turns | None good. Light rings had [4,176 and 81.5%](../decisions/stalls-and-learnt-costs.md#the-door) | [4,520](../decisions/late-prompts-behind-a-shut-door.md#the-roofline-and-what-stands-in-the-way) | The same. On light rings, a timed opening of the door costs 400 tokens/s and 6 points |
+| Back in 10 s | Never. Light rings had [15](../decisions/a-cell-on-one-machine.md#the-scenes-before-and-after) to [20 s](../decisions/routing-by-strain.md#figures) | None computed | The same. On light rings, we guess that retries keep the rings full |
+| A tenth lost in a reload: 85% | 0.8%; 24.5% on 84 starved rings | The other rings must carry 3,560 each, of 4,770 | The same. The 84 rings were already at their capacity |
+| Ring and gateway lost: 15 s | Median 10 s; p99 27 to 32 s. A [lightly loaded cell](../decisions/a-copy-at-the-client.md#result) had at most 12.8 s | 10 s, the client's wait for a silent gateway | We guess that a resend queues like a new prompt. The p99 first token was 20 to 28 s on these rings |
+| 84 rings: 99% steady, and 97% in a reload | Not run again. [85% at a lower load, and 73%](where-the-time-goes-cell.md#time-against-the-limit) | 464,000 and 401,000 tokens/s | [Measured](where-the-time-goes-cell.md#what-stands-in-the-way): 9 to 12% was stolen. Requests whose ring lost under 2% were 98.6% good |
