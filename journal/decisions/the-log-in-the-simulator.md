@@ -114,6 +114,8 @@ and is refused if the log awaits another that has gone since. A first version se
 
 The last four came from 6,000 seeds on a3575ea0 (1 failed) and 10,000 on 9a5db010 (3 failed). Another 4,000 on 54078ac2 passed.
 
+**With all of these mended, 10,000 fresh seeds from 245147419274 passed on 227064f9.** At the earlier rate of about 2 in 10,000, that was partly luck, and more seeds will probably find more.
+
 The first eight came from 4,500 fresh seeds on 5f66272b (2 failed), and 16,200 on later commits as the fixes went in (4 failed). Another 400 were aimed at lost logs,
 made 513 recoveries and passed. That is still about 3 failures in 10,000, each with a new cause. Five of the six were about where a stage may run.
 
