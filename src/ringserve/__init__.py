@@ -1,3 +1,3 @@
 """Serve one large language model across many hosts."""
 
-__version__ = "0.14.0"
+__version__ = "0.15.0"
