@@ -71,3 +71,21 @@ def test_an_old_head_ends_with_its_epoch():
     assert request.ended == "lost"
     assert old.head.keeps() is None
     assert not old.head.serving
+
+
+def test_an_old_head_starts_no_session_on_a_seat_that_it_has_given_away():
+    old = Pipeline(4, checks=True)
+    requests = [old.ask(100, 3000) for _ in range(2)]
+    old.run(1)
+    old.head.hand_over()
+    work = old.head.work
+    session = work.sessions[requests[0].session]
+    work.allocator.rest(session)  # As a choice does that is far ahead of the others.
+    old.run(1)
+    seats, _ = seats_and_blocks(old.head.keeps()[1])
+    used_by(old)
+    work.allocator.wake(session)
+    old.after(0, lambda: None)
+    old.run(1)
+    assert used_by(old)[0] == seats
+    assert [each.ended for each in requests] == ["lost", ""]

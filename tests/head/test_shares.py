@@ -234,3 +234,13 @@ def test_a_prompt_that_a_turn_pauses_sends_no_more_rows_in_that_step():
     requests.append(ring.ask(1700, 1000, tenant="b"))
     ring.run_dry()
     assert all(each.finished for each in requests)
+
+
+def test_short_prompts_of_a_lost_ring_do_not_pass_another_tenants_streams():
+    ring = small()
+    streams = [ring.ask(20, 60, tenant="b") for _ in range(6)]
+    ring.run(1)
+    for _ in range(500):
+        ring.ask(30, 1, tenant="a", resumed=True)
+    ring.run_dry()
+    assert max(each.longest_gap for each in streams) < 1

@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.host.agent import instructions as do
-from ringserve.host.stage.messages import NearlyDone, Ready
+from ringserve.host.stage.messages import Done, NearlyDone, NotStarted, Ready
 from ringserve.proof.plans import ring
 from ringserve.protocol.fence import Move, Refused, RingId, Tombstones
-from ringserve.protocol.ring import Heartbeat
+from ringserve.protocol.ring import Heartbeat, Lane
 from ringserve.protocol.signing import refusal
 from tests.safeguards.moving import changed, draining
 from tests.safeguards.rig import EPOCH, LAPSE_S, MOVED, RING, Agent, Follower, Leader, assignment
@@ -121,14 +121,45 @@ def test_the_new_head_hears_what_the_draining_one_keeps(agent):
     assert not agent.take(do.RunStep), "its blocks have been given away"
 
 
-def test_a_draining_placement_whose_head_is_gone_keeps_nothing(agent):
+@pytest.mark.parametrize("answer", [NotStarted(True), Done(0, [], paused=True, is_background=True)])
+@pytest.mark.parametrize("leaves", [False, True], ids=["epoch closed", "placement left"])
+def test_a_step_keeps_its_blocks_from_the_new_head_until_its_stage_answers(agent, leaves, answer):
+    def taken(number):
+        agent.hear(Heartbeat(MOVED, (1, number), None))
+        return agent.take(Heartbeat)[-1].taken
+
     draining(agent)
     agent.arrive(0, ring=MOVED, probe=True)
     agent.finish()
+    agent.stage.cost.fixed_s, agent.stage.cost.row_s = 0.05, 1e-5
+    agent.arrive(0, lane=Lane.PREFILL)
+    step = agent.take(do.RunStep)[-1]
+    if leaves:
+        agent.call("assign", moved_to("h1 h2 h7"))
+    else:
+        agent.call("row_link_changed", "h3", True, False)
+    assert taken(10) is None
+    assert agent.take(do.StopStep) == [do.StopStep(step.background)]
+    agent.say(answer)
+    assert taken(11) == b""
+
+
+@pytest.mark.parametrize("is_gone", [False, True], ids=["a pause", "its head is gone"])
+def test_a_draining_placement_is_given_up_only_once_the_new_one_goes_on_alone(agent, is_gone):
+    draining(agent)
+    agent.arrive(0, ring=MOVED, probe=True)
+    agent.finish()
+    agent.heartbeat(keeps=(EPOCH, b"\1"))
     agent.now += LAPSE_S
-    agent.tick()
-    agent.hear(Heartbeat(MOVED, (1, 3), None))
-    assert [each.taken for each in agent.take(Heartbeat)] == [b""]
+    for _ in range(20):
+        agent.tick()
+    for number in range(3, 8):
+        agent.hear(Heartbeat(MOVED, (1, number), (1, number - 1)))
+        agent.tick()
+        if number > 4 and not is_gone:
+            agent.heartbeat(agent.heartbeat(keeps=(EPOCH, b"\1")).id, keeps=(EPOCH, b"\1"))
+    agent.hear(Heartbeat(MOVED, (1, 8), None))
+    assert agent.take(Heartbeat)[-1].taken == (b"" if is_gone else b"\1")
 
 
 def test_a_generation_waits_for_the_other_to_leave_the_device(agent):

@@ -295,7 +295,8 @@ class Allocator:
         """Give a session its blocks and a seat, if there is room."""
         prefix = self.estimate(session)
         self._queues.recount(session)
-        is_shut = self._queues.needs_block or not self.seats.free
+        # The free seats of a head that drains are the next head's.
+        is_shut = self._queues.needs_block or not self.seats.free or self._tenants.is_draining
         session.lacks_room = bool(is_shut) or not self._take_room(session, prefix)
         if session.lacks_room:
             return False

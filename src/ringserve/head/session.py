@@ -136,7 +136,7 @@ class Session(Whole):
         self.opened_at = served_s
         """By the head's clock of time served."""
         self.resumed = request.resumed or request.generated > 0
-        """It had been accepted before it came here, so it is not refused."""
+        """It had been accepted before it came here, so it is not refused. It passes nobody."""
         self.ending = Ending(request.options, request.generated, request.text)
         self.tokens = array("I", request.tokens)
         """The prompt, and each token as it is generated."""

@@ -35,7 +35,7 @@ from ringserve.protocol.tier import Transfer
 from ringserve.rows import BLOCK_ROWS, blocks_for
 
 CATCH_UP_ROWS = 2 * BLOCK_ROWS
-"""An interrupted session that lacks no more than this goes ahead of all prefill."""
+"""An interrupted answer that lacks no more than this goes ahead of all prefill."""
 LONG_ANSWERS = 4
 """So many answers may all defy the forecast, and none passes the longest silence. To be sure of
 that for any number, a ring would have to keep most of its cache empty."""
@@ -100,7 +100,9 @@ class Work:
         self.room.add(session)
         self.queues.move(session, State.WAITING)
         self.allocator.readers.add(session)
-        is_nearly_whole = session.resumed and session.unsent_rows <= CATCH_UP_ROWS
+        # Any number of prompts may be resumed at once, and no tenant's share bounds catching up.
+        is_interrupted = session.resumed and session.request.generated > 0
+        is_nearly_whole = is_interrupted and session.unsent_rows <= CATCH_UP_ROWS
         may_start = is_nearly_whole and session.runs_first is session and not session.is_flex
         if may_start and self.allocator.start(session) and not session.is_fetching:
             self.queues.move(session, State.CATCHING_UP)

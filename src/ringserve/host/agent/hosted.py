@@ -6,6 +6,8 @@
 - While an old placement drains, it shares its stages' KV caches with the new one. The old head says
   on its heartbeats which blocks it keeps, and this host tells the new head, so that no block has
   two users. Once the new placement has opened an epoch here, the old one can open no other.
+- A step owns its blocks and seats until its stage answers, even if its epoch has closed or its
+  placement has left. Later steps can overtake it, so no head is given anything meanwhile.
 """
 
 from dataclasses import dataclass, field
@@ -24,7 +26,7 @@ from ringserve.host.agent.membership import Connection, Membership
 from ringserve.host.agent.pipeline import Pipeline, Shared
 from ringserve.host.agent.queue import StageQueue
 from ringserve.host.agent.slot import DeviceSlot
-from ringserve.host.agent.supervisor import Event, State, Supervisor
+from ringserve.host.agent.supervisor import Event, State, Step, Supervisor
 from ringserve.host.health.usual import Usual
 from ringserve.host.memory.device import Device, Usable
 from ringserve.host.memory.tiers import Holding, HostMemory, grant
@@ -35,6 +37,9 @@ from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.ring import CacheSize, Heartbeat, StageCost
 from ringserve.protocol.tier import Labels
+
+LEFT_BEHIND_S = 1.0
+"""A draining placement is given up once the newest has had a lease for this long without it."""
 
 
 @dataclass
@@ -143,9 +148,20 @@ class HostedRing:
             if stage.loaded and not self._leased(index, now):
                 stage.trim_tier()
         self._aim_mirror()
+        self._give_up_lapsed(elapsed_s, now)
+
+    def _give_up_lapsed(self, elapsed_s: float, now: float) -> None:
+        """A draining head may be gone, and would then keep its blocks from the new one for ever.
+
+        A pause of a host that both placements use takes both leases, and costs neither anything.
+        """
+        newest = self.pipelines.get(self._shared.newest_served)
+        goes_on = newest is not None and newest.member.lease.holds(now)
         for placement, pipeline in self.pipelines.items():
-            # Its head may be gone, and would then keep its blocks from the new one for ever.
-            if placement < self._shared.newest_served and not pipeline.member.lease.holds(now):
+            has_lapsed = not pipeline.member.lease.holds(now)
+            is_behind = goes_on and has_lapsed and placement < self._shared.newest_served
+            pipeline.behind_s = pipeline.behind_s + elapsed_s if is_behind else 0
+            if pipeline.behind_s >= LEFT_BEHIND_S:
                 pipeline.lose("its lease lapsed while it drained", now)
 
     def stage_said(
@@ -291,7 +307,7 @@ class HostedRing:
             costs=heartbeat.costs + costs,
             size=self._sized(heartbeat.size, pipeline),
             tier=reduce(lambda room, each: each.tier.add_to(room), stages, heartbeat.tier),
-            taken=self._taken(heartbeat),
+            taken=self._taken(heartbeat, pipeline),
         )
 
     def _sized(self, size: CacheSize | None, pipeline: Pipeline) -> CacheSize | None:
@@ -335,8 +351,10 @@ class HostedRing:
         pipeline.may_keep = None
         return replace(heartbeat, drainers=heartbeat.drainers or claims, may_keep=may_keep)
 
-    def _taken(self, heartbeat: Heartbeat) -> bytes | None:
-        if heartbeat.taken is None:
+    def _taken(self, heartbeat: Heartbeat, pipeline: Pipeline) -> bytes | None:
+        steps = (step for stage in self.stages.values() for step in stage.all_steps)
+        others = (step for step in steps if step.owner is not pipeline)
+        if heartbeat.taken is None or not all(map(self._is_kept, others)):
             return None
         union = int.from_bytes(heartbeat.taken, "little")
         for placement, earlier in self.pipelines.items():
@@ -345,6 +363,12 @@ class HostedRing:
                     return None
                 union |= int.from_bytes(earlier.keeps[1], "little")
         return union.to_bytes((union.bit_length() + 7) // 8, "little")
+
+    def _is_kept(self, step: Step) -> bool:
+        """Whether the head that made a step still answers for its blocks and seats."""
+        batch = step.buffers[0].batch
+        owner = self.pipelines.get(batch.ring.placement)
+        return owner is step.owner and owner.in_epoch(batch)
 
     def check_invariants(self) -> None:
         assert self.stages, "a ring with no stage is still hosted"

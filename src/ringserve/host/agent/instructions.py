@@ -128,6 +128,10 @@ class BackgroundFlags(Struct):
     stop: int = 0
     left: int = 0
 
+    def stop_at(self, flags: Flags, at: float) -> None:
+        flags.expect(self.stop, at)
+        flags.set(self.stop)
+
 
 class RunStep(Struct):
     ring: RingId
@@ -159,8 +163,7 @@ class RunStep(Struct):
             self.background.stop = stop = flags.new()
             self.background.left = flag
         if self.stops:
-            flags.expect(self.stops.stop, self.rows_due_at)
-            flags.set(self.stops.stop)
+            self.stops.stop_at(flags, self.rows_due_at)
             after = [*after, self.stops.left]
         return Run(
             first.ring,
@@ -180,6 +183,12 @@ class RunStep(Struct):
             is_passed_on=self.is_passed_on,
             tells_idle=self.tells_idle,
         )
+
+
+class StopStep(Struct):
+    """Have a stage hand back its background step at once, since that step's epoch has ended."""
+
+    background: BackgroundFlags
 
 
 class VoidFlag(Struct):
@@ -225,6 +234,7 @@ Instruction = (
     | Fill
     | Free
     | RunStep
+    | StopStep
     | VoidFlag
     | RecordReturned
     | WakeAt

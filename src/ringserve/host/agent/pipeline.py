@@ -12,7 +12,14 @@ from msgspec.structs import replace
 
 from ringserve.head.epoch import NewBatch
 from ringserve.host.agent.buffer import Buffer, Buffers
-from ringserve.host.agent.instructions import Fill, Instruction, Log, RecordReturned, ToPeer
+from ringserve.host.agent.instructions import (
+    Fill,
+    Instruction,
+    Log,
+    RecordReturned,
+    StopStep,
+    ToPeer,
+)
 from ringserve.host.agent.link import Links
 from ringserve.host.agent.membership import Membership
 from ringserve.host.agent.queue import StageQueue
@@ -57,6 +64,8 @@ class Pipeline:
         """The newest heartbeat that is known to have got back to the head."""
         self.may_keep: int | None = None
         """For the next one, from a later placement."""
+        self.behind_s = 0.0
+        """For how long it has had no lease, while a later placement has had one."""
         self.transfers = Transfers(member, self.slots, out)
         self._shared = shared
         self._buffers = shared.buffers
@@ -87,6 +96,8 @@ class Pipeline:
         self._links.drop(self.member.id)
         self.transfers.end_epoch()
         for queue in self.queues.values():
+            if (step := queue.stage.background) and step.owner is self and step.background:
+                self._out.append(StopStep(step.background))
             self._buffers.release(*queue.waiting)
             queue.handed_back, queue.paused = [], []
             for lane in Lane:

@@ -348,6 +348,8 @@ class Shell:
             case do.SetLease():
                 if leased := self.stages.pools.get(order.ring.unplaced):
                     leased.arena.lease_until = order.until
+            case do.StopStep():
+                order.background.stop_at(self._flags, 0)
             case do.VoidFlag():
                 self._flags.void(order.flag)
             case do.ToLoader():

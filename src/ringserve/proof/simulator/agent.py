@@ -10,6 +10,7 @@ from typing import assert_never
 from msgspec.structs import replace
 
 from ringserve.backends.registry import backend_named
+from ringserve.head.handover import difference
 from ringserve.host.agent import instructions as do
 from ringserve.host.agent.core import TICK_S, AgentCore
 from ringserve.host.agent.link import Transmit
@@ -38,6 +39,7 @@ from ringserve.protocol.handshake import Hello
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.memo import ASK_FIRST_S, Memos
 from ringserve.protocol.plan.schema import Plan
+from ringserve.protocol.ring import Heartbeat
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.usage import Delivered, Unjournaled
 from ringserve.protocol.weights import Shares
@@ -307,6 +309,16 @@ class Agent(Process):
         self.world.reached["host memory full"] += held > 0.9 * COUNTED_BYTES
         self.world.require(held <= COUNTED_BYTES, f"the memory of {self.name} is overfull")
 
+    def _require_owners(self, heartbeat: Heartbeat) -> None:
+        """A step owns its blocks and seats until its stage answers."""
+        for (ring, _), stage in self.stages.items():
+            if ring == heartbeat.ring.unplaced:
+                for owner, owned in stage.owned():
+                    if owner.placement < heartbeat.ring.placement:
+                        self.world.reached["heartbeat beside an older placement's step"] += 1
+                        is_safe = heartbeat.taken is None or not difference(owned, heartbeat.taken)
+                        self.world.require(is_safe, f"{stage.listed} holds a step of given blocks")
+
     def short_of_room(self) -> RingId | None:
         """A ring that has less than its whole cache here."""
         for member in self.core.members:
@@ -358,6 +370,8 @@ class Agent(Process):
             case do.SetLease():
                 self._set_lease(order)
             case do.ToPeer():
+                if isinstance(order.message, Heartbeat):
+                    self._require_owners(order.message)
                 self._data_plane.send(order.host, order.message)
             case do.RunStep():
                 if stage := self.stages.get((order.ring, order.index)):
@@ -372,6 +386,8 @@ class Agent(Process):
                 self.pools[ring].write_table(buffer.index, buffer.batch.rows, table)
             case do.Free():
                 self.pools[order.ring].free(order.buffer.index)
+            case do.StopStep():
+                order.background.stop_at(self._flags, 0)
             case do.VoidFlag():
                 self.world.reached["rows that never came"] += 1
                 self._flags.void(order.flag)

@@ -3,13 +3,14 @@
 import math
 import types
 from collections import deque
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
 from ringserve.backends.interface import DamagedError, Layout, ModelError, Numbers, Pin, Slice
 from ringserve.backends.registry import backend_named
+from ringserve.head.handover import bitmap_of
 from ringserve.host.agent.instructions import SetLease, StartStage
 from ringserve.host.stage import weights
 from ringserve.host.stage.blocks import Blocks, Touched
@@ -38,9 +39,9 @@ from ringserve.proof.simulator.devices import PLACE_BYTES, scribble
 from ringserve.proof.simulator.flags import Flags
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Action, Process
-from ringserve.protocol.fence import written_name
+from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.tier import Direction
-from ringserve.rows import Rows, Table
+from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, Rows, Table
 
 POLL_S = 0.1
 
@@ -132,7 +133,7 @@ class Stage(Process):
         self.has_job = False
         self._steps.clear()
         self._unsaid.clear()
-        self._background = None
+        self._step = self._background = None
         self._unreleased.clear()
 
     def _load(self, employer: Employer, source: Source) -> None:
@@ -200,6 +201,15 @@ class Stage(Process):
             tell = partial(self._site.on_fetch, self._placed.host, (self._id, self.listed.index))
             self.after(self.world.random.choice([0, 0.0002]), tell)
         self.after(0.0001, self._wake)
+
+    def owned(self) -> Iterator[tuple[RingId, bytes]]:
+        """For each batch that it has yet to answer for: the seats and blocks of its rows."""
+        for step in (self._step, self._background, *self._steps):
+            if isinstance(step, Run):
+                for buffer, rows, _ in step.batches:
+                    table = self._employer.pool.table(buffer, rows)
+                    table = table[(table["session"] != 0) & (table["slot"] >= PROBE_ROWS)]
+                    yield step.ring, bitmap_of(table["seat"], table["slot"] // BLOCK_ROWS)
 
     async def _wait(self, seconds: float, enough: Callable[[], bool] = lambda: False) -> None:
         over: list[bool] = []
@@ -305,6 +315,7 @@ class Stage(Process):
 
     def say_later(self, message: StageMessage) -> None:
         self.world.reached["answer said later"] += 1
+        self._step = None
         self._unsaid.append(message)
         self.after(LATER_S, self._flush)
 
@@ -316,6 +327,8 @@ class Stage(Process):
         step = self._step
         if isinstance(message, Done | NotStarted) and message.is_background:
             step, self._background = self._background, None
+        elif isinstance(message, Done | NotStarted):
+            self._step = None
         if isinstance(message, Done) and step and not message.paused:
             self._release(step)
         elif isinstance(message, Moved):
