@@ -108,6 +108,25 @@ def test_another_gateway_takes_all_the_choices_over_and_no_row_runs_again(ring):
     assert_exact_bill(ring, answer)
 
 
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_a_resumed_list_keeps_each_prompt_s_cached_count(ring, is_replayed):
+    ring.whole(LONG)
+    first = ring.post(body := LONG | STREAM | {"prompt": [STORY + "One", STORY + "Two"]})
+    while len(first.events) < 10:
+        ring.run(0.01)
+    (sent,) = ring.gateway.answers.deliveries()
+    assert all(sent.cached_by_choice)
+    if is_replayed:
+        ring.lose_sessions()
+        ring.run(0.01)
+    ring.lose_gateway()
+    opens = len(ring.opens)
+    ring.post(body, first.events[-1][0])
+    ring.run_dry()
+    assert ring.deliveries[-1].cached_by_choice == sent.cached_by_choice
+    assert len(ring.opens) == opens
+
+
 @pytest.mark.parametrize("more", [{}, {"logprobs": 1}, {"logprobs": 0, "max_tokens": 0}])
 def test_a_stream_resumes_after_any_of_its_events(ring, more):
     body = LONG | STREAM | {"prompt": ["one", "two"], "n": 2, "max_tokens": 3, "echo": True} | more

@@ -7,11 +7,12 @@ from ringserve.backends.answer import Finish
 from ringserve.gateway.api.ids import digest, parse_completion_id
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.births import AHEAD_S, RECENT_S
+from ringserve.gateway.grants import Grant
 from ringserve.gateway.instructions import Passed, ToHead
 from ringserve.idempotency.rules import after_question, answer_to
 from ringserve.protocol.control import Bind, Current
 from ringserve.protocol.sessions import Ended, Open
-from ringserve.protocol.usage import Delivery
+from ringserve.protocol.usage import NEVER, Delivery
 from tests.gateway.rig import LIMITS, SERVING, Rig, load
 
 SAVED_AT, NOW = 1000.0, 5000.0
@@ -35,8 +36,8 @@ class Site(Rig):
             self.store[bind.request] = held
             self.call("from_loader", answer_to(bind, held))
 
-    def start(self, key=None):
-        client = self.ask("hello", key=key and str(key))
+    def start(self, key=None, **options):
+        client = self.ask("hello", key=key and str(key), **options)
         self.answer_questions()
         return client
 
@@ -44,8 +45,8 @@ class Site(Rig):
         self.give(self.opens[-1], 0, finish=Finish.LENGTH)
         self.answer_questions()
 
-    def send(self, key=None):
-        client = self.start(key)
+    def send(self, key=None, **options):
+        client = self.start(key, **options)
         if not client.error:
             self.finish()
         return client
@@ -205,3 +206,68 @@ def test_an_old_resend_s_birth_is_booked_before_its_head_can_run_a_row(by):
     site.start("k" if by == "key" else name)
     assert [each == "open" for each in events] == [True, False, True]
     assert events[1].is_early and events[1].delivery.born == NOW
+
+
+def waiting_flex(obstacle, key=None, site=None):
+    """Return a gateway, its client that waits, and the way to end that wait."""
+    site = site or Site()
+    grant = Grant(tokens_per_minute=1) if obstacle == "its rate" else Grant()
+    if obstacle == "its rate":
+        site.core.roster.rates.count("t", grant, 25)
+    elif obstacle == "a full ring":
+        site.report(1, "a", flex_waiting=LIMITS.sessions)
+    client = site.start(key, grant=grant, service_tier="flex")
+    if obstacle == "a refusal":
+        site.report(1, "a", flex_waiting=LIMITS.sessions)
+        site.hear(Ended((opened := site.opens.pop()).ring, opened.session, "overloaded"))
+    site.wait(1200)
+    site.at += 1200
+    assert not (site.opens or client.error)
+
+    def go_on():
+        site.report(1, "a")
+        for _ in range(600):
+            if not (site.opens or client.error):
+                site.wait(1)
+                site.at += 1
+                site.answer_questions()
+        assert not client.error
+        site.finish()
+
+    return site, client, go_on
+
+
+@pytest.mark.parametrize("key", [None, "k"])
+@pytest.mark.parametrize("obstacle", ["its rate", "a full ring", "a refusal"])
+def test_flex_work_that_waits_holds_no_details_back_and_starts_after_the_horizon(obstacle, key):
+    site, client, go_on = waiting_flex(obstacle, key)
+    site.core.heard_horizon(NOW + 600)
+    assert site.core.answers.horizon_limit() == NEVER
+    go_on()
+    name = client.heading.id
+    assert name.born >= (NOW + 600) * 1000
+    assert site.bills == [(name.request, name.born / 1000)]
+    again = Site(site.at, site.store, horizon=NOW + 600)
+    assert again.send(key or name, service_tier="flex").heading.id == name
+    assert again.opens[0].options == site.opens[0].options, "its seed goes by its id"
+
+
+@pytest.mark.parametrize("by", ["id", "key"])
+@pytest.mark.parametrize("obstacle", ["its rate", "a full ring", "a refusal"])
+def test_a_flex_resend_that_waits_holds_the_horizon_and_keeps_its_id(obstacle, by):
+    first = Site()
+    name = first.send("k", service_tier="flex").heading.id
+    key = "k" if by == "key" else name
+    site, client, go_on = waiting_flex(obstacle, key, Site(NOW, first.store))
+    site.core.heard_horizon(NOW + 600)
+    assert site.core.answers.horizon_limit() == NOW
+    go_on()
+    assert client.heading.id == name and site.core.answers.horizon_limit() == NEVER
+
+
+def test_a_request_that_may_have_run_rows_holds_the_horizon_though_it_starts_over():
+    site = Site()
+    site.ask("hello", service_tier="flex")
+    site.report(1, "a", healthy=False)
+    site.wait(LIMITS.stall_s + 1)
+    assert not site.core.answers.running() and site.core.answers.horizon_limit() == NOW

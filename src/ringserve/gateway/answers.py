@@ -31,7 +31,7 @@ from ringserve.gateway.tally import Tally
 from ringserve.protocol.control import Bound
 from ringserve.protocol.fence import admits
 from ringserve.protocol.sessions import RETURN_S, Ended, Held, Progress, Tokens, transcribed
-from ringserve.protocol.usage import Delivery
+from ringserve.protocol.usage import NEVER, Delivery
 
 MAX_REFUSALS = 3
 """The client hears of this many refusals by heads, or of one that comes after `limits.queue_s`."""
@@ -186,7 +186,7 @@ class Answers:
         if message.reason == "lost":
             self._roster.interrupt(request, cancel=False)
         else:
-            request.attempts -= 1
+            request.note_refusal()
             self._roster.detach(request)
         if message.reason == "not_held":
             self._roster.start_over(request)
@@ -314,6 +314,10 @@ class Answers:
                 draft.listed = True
                 running[client] = request.delivery(draft, "unknown")
         return running
+
+    def horizon_limit(self) -> float:
+        """The latest horizon that this gateway may confirm."""
+        return min((each.holds_horizon_at for each in self.requests.values()), default=NEVER)
 
     def deliveries(self) -> list[Delivery]:
         return list(self.running().values())

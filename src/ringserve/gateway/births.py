@@ -5,10 +5,12 @@
 - The ledger's *horizon* is a time since which it remembers every request. A resend that was born
   after the horizon is thus never billed twice, and an older one is refused.
 - An id or key from a release that had no births counts as born when its load was saved.
+- A gateway confirms no horizon past an open request that is a resend, or has been given to a ring.
+  Any other may wait for days, so it holds nothing back, and is born again when it starts.
 """
 
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.requests import Request
+from ringserve.gateway.requests import KeyState, Request
 from ringserve.idempotency.rules import birth_at
 from ringserve.protocol.control import Load
 from ringserve.protocol.usage import NEVER, Sending
@@ -37,11 +39,10 @@ class Births:
         least, most = (request.arrived_at + ahead for ahead in self.loader_clock)
         return min(max(request.arrival.unix_time, least), most)
 
-    def admit(self, request: Request, load: Load) -> bool:
-        """Whether the request may have a session now. Raise if waiting cannot help."""
-        arrived_at = self.arrived_at(request)
+    def admit(self, now: float, request: Request, load: Load) -> bool:
+        """Whether the request may go on towards a session. Raise if waiting cannot help."""
         if request.born is None:
-            request.rename(request.input_hash, max(birth_at(arrived_at), self.earliest, 1))
+            request.rename(request.input_hash, self._birth(now, request))
         if not request.arrival.key or request.made:
             return True
         born_at = request.born_at(load)
@@ -49,14 +50,39 @@ class Births:
             request.sending = Sending.RESENT
         elif born_at < request.arrived_at + self.loader_clock[0]:  # Not by its own lookup.
             request.sending = Sending.UNANSWERED
+        if request.holds_horizon_at < NEVER:
+            return True
+        arrived_at = self.arrived_at(request)
         is_from_client = request.born and request.origin and not request.origin.bound_at
         is_ahead = is_from_client and born_at > max(arrived_at, self.horizon or 0) + AHEAD_S
         if self.horizon is None:
-            return not is_ahead and born_at >= arrived_at - RECENT_S
-        if born_at < self.horizon:
+            if is_ahead or born_at < arrived_at - RECENT_S:
+                return False
+        elif request.origin and born_at < self.horizon:
             text = "this request was first sent too long ago to be sent again; use a new key"
             raise ApiError("resend_expired", text)
-        if is_ahead:
+        elif is_ahead:
             text = "this completion id is dated after the cluster's clock; use a new key"
             raise ApiError("resend_expired", text)
+        if request.origin:
+            request.holds_horizon_at = born_at
         return True
+
+    def is_stale(self, now: float, request: Request) -> bool:
+        """Whether an admitted request has waited so long that it needs a new birth to start.
+
+        Another sending of a key may have run rows, so a key keeps its birth for as long as it can.
+        """
+        born = request.born or 0
+        is_old = not request.arrival.key and born < self._birth(now, request) - 1000 * RECENT_S
+        return request.holds_horizon_at == NEVER and (is_old or born < self.earliest)
+
+    def renew(self, request: Request) -> None:
+        """Have a request that has no draft born again: by `admit`, or with a key by the store."""
+        request.born = None
+        if request.arrival.key:
+            request.key_state = KeyState.UNKNOWN
+
+    def _birth(self, now: float, request: Request) -> int:
+        unix_time = self.arrived_at(request) + (now - request.arrived_at)
+        return max(birth_at(unix_time), self.earliest, 1)

@@ -143,10 +143,11 @@ class Placer:
         if request.key_state is KeyState.UNKNOWN:
             self.roster.questions.ask(now, request, chosen.generation.load)
             return State.LOOKING_UP
-        if not self._is_granted(now, request, chosen.generation):
-            return request.await_room(now)
-        if not self.births.admit(request, chosen.generation.load):
+        is_granted = self._is_granted(now, request, chosen.generation)
+        if not self.births.admit(now, request, chosen.generation.load):
             return State.NEEDS_HORIZON
+        if not is_granted:
+            return request.await_room(now)
         prompt = self._prompt(now, request, chosen.generation)
         if prompt is None:
             return State.TOKENIZING
@@ -155,6 +156,13 @@ class Placer:
             return request.await_room(now)
         if self.pacing.must_wait(ring.head, request.arrival.client):
             return State.NEEDS_LINK
+        if self.births.is_stale(now, request):
+            if request.has_tokenizer_job:  # That prompt will have the seed of the present id.
+                return State.TOKENIZING
+            self.roster.start_over(request)
+            request.held = True
+            self.births.renew(request)
+            return self._try_ring(now, request, chosen)
         self._open(now, request, ring, self._draft_on(ring, request, prompt))
         self._releases.count(ring, request)
         return State.RUNNING

@@ -24,7 +24,7 @@ from ringserve.gateway.states import HAS_FOUND_RING, State
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Open, Share, Tokens
-from ringserve.protocol.usage import CLOSE_S, Delivery, Result, Sending
+from ringserve.protocol.usage import CLOSE_S, NEVER, Delivery, Result, Sending
 
 
 class Arrival(Struct, frozen=True):
@@ -142,6 +142,8 @@ class Request:
     state: State = State.NEEDS_RING
     began: float = 0
     """When it arrived, on the loader's clock. It is set with the first session."""
+    holds_horizon_at: float = NEVER
+    """Its birth, while that can no longer change. See `births`."""
     sending: Sending = Sending.FIRST
     cached: int | None = None
     """The count of cached tokens that its id states."""
@@ -206,7 +208,7 @@ class Request:
     def rename(self, input_hash: bytes, born: int) -> None:
         """Its seed and its rows' usage go by its id, so it must have no draft."""
         self.input_hash = input_hash
-        self.born = born
+        self.born, self.holds_horizon_at = born, NEVER
         self.id = request_id(self.nonce, input_hash, born)
         self.prompts.clear()
 
@@ -282,6 +284,13 @@ class Request:
         self.cached_on, self.room_due_at = None, math.inf
         self.offered_at = self.offered_at or now
         self.attempts += 1
+        self.holds_horizon_at = min(self.holds_horizon_at, self.born_at(ring.generation.load))
+
+    def note_refusal(self) -> None:
+        """A head has not taken its session, which thus ran no row."""
+        self.attempts -= 1
+        if not (self.attempts or self.origin or self.is_named):
+            self.holds_horizon_at = NEVER
 
     def note_loss(self) -> None:
         made, losses = self.losses
@@ -399,6 +408,7 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
         in_service_at=in_service_at,
         transcript=transcript if request.arrival.ask.event_ids and is_whole else None,
         cached=draft.cached_tokens,
+        cached_by_choice=draft.cached_by_choice if prompt.several else (),
         choices=prompt.several.choices if prompt.several else None,
         made=tuple(draft.text.made) if isinstance(draft.text, ChoicesText) else (),
     )

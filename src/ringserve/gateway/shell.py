@@ -134,6 +134,7 @@ class Shell:
         self._reporter = Reporter(identity, settings.state_dir)
         self._bills = Bills(self._book, self._reporter.streams.count)
         self._reporter.running = lambda: self._bills.running(self._core.answers.running())
+        self._reporter.horizon_limit = self._core.answers.horizon_limit
         self._reporter.heard_horizon = self._core.heard_horizon
         self._site = Site(
             self._core,

@@ -43,6 +43,7 @@ class Stream:
     """None once the answer has finished."""
     transcript: bytearray
     cached: int
+    cached_by_choice: tuple[int, ...]
     finish: int = 0
     resumes: int = 0
     until: float = math.inf
@@ -88,7 +89,8 @@ class Holding:
     def follow(self, session: Whole) -> None:
         asked = session.request
         if asked.transcript is not None:
-            stream = Stream(asked.request, session, bytearray(asked.transcript), asked.cached)
+            cached = asked.cached, asked.cached_by_choice
+            stream = Stream(asked.request, session, bytearray(asked.transcript), *cached)
             self._running[session.id] = stream
             self._by_request.setdefault(asked.request, {})[stream] = None
             self.bytes += STREAM_BYTES + len(stream.transcript)
@@ -103,6 +105,7 @@ class Holding:
                 continue
             if not index:
                 stream.cached = message.cached[session]
+                stream.cached_by_choice = message.cached_by_choice
             stream.transcript += (entry := transcribed(token, text))
             self.bytes += len(entry)
             while self.bytes > MAX_BYTES and self._finished:

@@ -187,8 +187,8 @@ class Service:
             else:
                 self.work.sessions[request.session] = self.work.sessions.pop(session.id)
             session.id, session.gateway = request.session, gateway
-        transcript = bytes(stream.transcript)
-        return Held(self._ring, request.session, transcript, stream.finish, stream.cached)
+        transcript, cached = bytes(stream.transcript), (stream.cached, stream.cached_by_choice)
+        return Held(self._ring, request.session, transcript, stream.finish, *cached)
 
     def make_room(self) -> None:
         """Find blocks for the streams. A head that has handed over keeps no session without any."""

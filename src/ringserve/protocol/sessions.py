@@ -102,6 +102,8 @@ class Open(Struct, frozen=True, tag=True):
     """Its conversation has an earlier answer. An overloaded head refuses first turns first."""
     flex: bool = False
     """It waits, and gets only the time and the cache that other sessions leave."""
+    cached_by_choice: tuple[int, ...] = ()
+    """With `choices`, the parts of `cached`."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -173,6 +175,8 @@ class Held(Struct, frozen=True, tag=True):
     transcript: bytes
     finish: int
     cached: int
+    cached_by_choice: tuple[int, ...] = ()
+    """As in `Tokens`."""
 
     def as_tokens(self) -> Tokens:
         made = list(tokens_of(self.transcript))
@@ -180,7 +184,7 @@ class Held(Struct, frozen=True, tag=True):
             (self.session, index, token, text, self.finish if index == len(made) - 1 else 0)
             for index, (token, text) in enumerate(made)
         ]
-        return Tokens(self.ring, tokens, {self.session: self.cached})
+        return Tokens(self.ring, tokens, {self.session: self.cached}, {}, self.cached_by_choice)
 
 
 Reason = Literal[

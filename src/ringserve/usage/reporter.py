@@ -65,6 +65,8 @@ class Reporter:
     def __init__(self, identity: Identity, state_dir: Path, disk: Disk = REAL_DISK) -> None:
         self.running: Callable[[], list[Delivery]] = list
         """Gives what a gateway has passed on so far, for each request that is under way."""
+        self.horizon_limit: Callable[[], float] = lambda: NEVER
+        """Gives the oldest birth under which a waiting request may yet run rows."""
         self.heard_horizon: Callable[[float], None] = lambda horizon: None
         """From this call on, a gateway opens no session for a resend born before that time."""
         self._identity = identity
@@ -192,7 +194,7 @@ class Reporter:
         async with self._in_round:
             self._round_began = clock.now()
             running = self.running()
-            horizon = min([self._horizon, *(each.born for each in running)])
+            horizon = min([self._horizon, self.horizon_limit(), *(each.born for each in running)])
             births = (each.born for each in running if each.began < each.born + RESUMED_S)
             self._running_since = min(births, default=NEVER)
             facts = self._now(), self._asked, running, horizon
