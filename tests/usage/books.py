@@ -14,7 +14,7 @@ from ringserve.usage.history import History
 from ringserve.usage.ledger import Journaled, Ledger
 from ringserve.usage.log import LENGTH, pack
 from ringserve.usage.search import Collected, Search
-from ringserve.usage.tables import transaction
+from ringserve.usage.tables import transaction, update
 from tests.usage.model import RINGS, part, request_id, ring_id
 from tests.usage.stream import UsageStream
 
@@ -184,6 +184,11 @@ class Books:
     def bill(self, **period):
         lines = self.ask("tenant", tenant="acme", **period)[0]
         return [(each["rows"], each["completion_tokens"], each["completed"]) for each in lines]
+
+    def close_past_gaps(self, until):
+        """As releases before 0.15.0 did, when a period that no gap touched was read."""
+        with transaction(self.db):
+            update(self.db, closed=until)
 
     def accept_all(self):
         for gap in self.ask(every_gap=True)[1].gaps:

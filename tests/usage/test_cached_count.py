@@ -277,3 +277,21 @@ def test_every_sending_states_the_billed_count_on_a_warmer_or_colder_ring(cluste
         assert {(each["id"], stated(each)) for each in answers} == {(answers[0]["id"], 160)}
     post(cluster, plain, others[0]["id"].replace("x160", "x448"))
     assert billed(cluster, hedges[0]) == billed(cluster, others[0]) == (160, 303)
+
+
+@pytest.mark.parametrize("is_exact", [True, False])
+@pytest.mark.parametrize("cached", [0, 4])
+def test_rows_that_were_lost_with_their_host_are_not_billed_as_cached(cached, is_exact):
+    """The prompt has 8 tokens, and a standby went on from position 20."""
+    books = Books(InMemory())
+    books.report("h6", part("solo", 0, (1, 2, 20, 30, NOW)))
+    books.deliver(replace(word(0, (cached,)), sending=Sending.FIRST, is_exact=is_exact))
+    books.checkpoint(1)
+    assert bill(books) == (cached, 10, 0)
+
+
+def test_an_exact_count_stays_though_a_part_of_its_prompt_is_in_no_log(books):
+    books.report("h6", part("solo", 0, (1, 2, 6, 10, NOW)))
+    books.deliver(replace(word(0, (2,)), sending=Sending.FIRST, is_exact=True))
+    books.checkpoint(1)
+    assert bill(books) == (2, 4, 0)

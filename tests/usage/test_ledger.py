@@ -136,7 +136,7 @@ def test_a_run_that_is_not_whole_is_a_gap_until_it_is_written_off(books, node, c
     gap = books.only_gap()
     assert f"{node} lost power" in gap.cause and gap.since == lost_at
     assert not books.gaps(until=lost_at)
-    assert bool(books.gaps(since=lost_at + 6)) == (closing is not False), "a copy proves no death"
+    assert (gap.until >= lost_at + 6) == (closing is not False), "a copy proves no death"
     books.ledger.accept(gap.id, books.now)
     books.checkpoint(DAY_S)
     assert not books.gaps() and books.ask()[1].gaps == [replace(gap, accepted=True)]
@@ -156,9 +156,7 @@ def test_a_run_that_never_reported_is_known_from_the_journal(books):
     assert "h9 did not report" in books.gaps()
 
 
-def test_a_gap_ends_where_its_host_left_the_ring_and_a_late_log_is_dated_after_the_closed_periods(
-    books,
-):
+def test_a_gap_ends_where_its_host_left_the_ring_and_stays_if_a_later_period_was_closed(books):
     began = books.now
     books.silent.add("h2")
     books.checkpoint(10)
@@ -166,12 +164,32 @@ def test_a_gap_ends_where_its_host_left_the_ring_and_a_late_log_is_dated_after_t
     books.checkpoint(100)
     gap = books.only_gap()
     assert (gap.since, gap.until) == (began, began + 10)
-    assert not books.gaps(since=began + 11)
+    books.close_past_gaps(books.now)
+    assert not books.gaps(since=began + 11, until=books.now)
     books.now += 50
     books.silent.clear()
     books.report("h2", part("east", 2, (1, 1, 0, 10, began + 1)))
     books.checkpoint(1)
-    assert (books.rows(until=began + 110), books.rows(), books.gaps()) == (0, 10, "")
+    assert (books.rows(until=began + 110), books.rows(), books.gaps(since=began + 11)) == (
+        0,
+        10,
+        "",
+    )
+    assert books.gaps(until=began + 10) == "host h2 reported after a later period had been closed"
+
+
+@pytest.mark.parametrize("glance", [{"since": NOW + 50}, {"generation": 2}, {"since": NOW + 110}])
+def test_a_look_at_a_later_period_moves_no_row_of_a_host_that_is_away(books, glance):
+    books.silent.add("h6")
+    books.send(1)
+    books.checkpoint(10)
+    books.leave("h6")
+    books.generations[2] = "m", NOW + 50
+    books.checkpoint(100)
+    assert books.gaps(**glance) == "host h6 did not report"
+    books.restart("h6", closing=True)
+    books.checkpoint(1)
+    assert (books.bill(until=NOW + 20), books.gaps(until=NOW + 20)) == ([(10, 3, 1)], "")
 
 
 def test_a_fact_is_never_dated_before_its_runs_checkpoint(books):
@@ -275,6 +293,7 @@ def test_a_host_that_is_given_a_ring_again_reopens_no_time_between(books, h2_was
     rest = run.idle_since, books.now
     books.journal[run.number] = replace(run, idle_since=NEVER, revised_at=books.now, rest=rest)
     books.checkpoint(10)
+    books.close_past_gaps(NOW + 90)
     assert "h2 did not report" in books.gaps() and not books.gaps(since=NOW + 20, until=NOW + 90)
 
 
@@ -362,6 +381,7 @@ def test_a_silent_host_s_two_spells_of_work_leave_the_closed_period_between_them
     books.leave("h2")
     books.checkpoint(100)
     period = {"by": "stage", "since": NOW + 20, "until": NOW + 90}
+    books.close_past_gaps(NOW + 90)
     assert books.export(**period) == ([], [])
     run = books.journal[books.runs["h2"]]
     rest = run.idle_since, books.now
@@ -382,6 +402,7 @@ def test_accepting_a_gap_on_both_sides_of_a_closed_period_adds_nothing_to_it(boo
     books.journal[run.number] = replace(run, idle_since=NEVER, revised_at=books.now, rest=rest)
     books.checkpoint(10)
     period = {"by": "tenant", "since": NOW + 20, "until": NOW + 90}
+    books.close_past_gaps(NOW + 90)
     assert books.export(**period) == ([], [])
     books.accept_all()
     assert books.export(**period) == ([], []) and not books.gaps()
@@ -409,6 +430,7 @@ def test_a_closed_period_in_a_silent_host_s_rest_outlasts_the_close_of_a_later_o
     books.leave("h2")
     books.checkpoint(100)
     periods = [{"by": "stage", "since": NOW + at, "until": NOW + at + 70} for at in (20, 130)]
+    books.close_past_gaps(NOW + 200)
     assert [books.export(**period) for period in periods] == [([], [])] * 2
     if works_again:
         rejoin()

@@ -287,6 +287,7 @@ def test_after_a_recovery_a_dead_run_s_gap_ends_at_its_death(quick):
     books.leave("h2")
     books.checkpoint(10)
     period = {"since": NOW + 15, "until": books.now}
+    books.close_past_gaps(books.now)
     assert not books.gaps(**period)
     books.now += 10
     books.restart("h2", closing=False, left=[part("east", 2, (1, 1, 0, 10, NOW + 1))])

@@ -35,7 +35,7 @@ def test_an_absent_node_keeps_its_gap_if_it_returns_on_an_old_disk(starts_alone)
     books.restart("h6")
     books.checkpoint(10)
     assert "h6" in books.gaps()
-    assert not books.gaps(since=books.now - 1)
+    assert all(gap.until < books.now - 1 for gap in books.ask()[1].gaps)
     books.accept_all()
     assert not books.gaps()
 

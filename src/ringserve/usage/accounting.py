@@ -10,7 +10,7 @@ first. Every other run of it is a repeat.
 A *sending* is one HTTP request, the first or a resend. The bill has the most tokens that any
 sending delivered, and the best result. The first sending that got a token *settles* the cached
 count: the rows that it found cached, less those that other sendings had put there. Any run of a
-position that is billed as cached is a repeat.
+position that is billed as cached is a repeat. That sending settles the tier too.
 
 A request's count at any time depends only on the facts dated before then, whatever their order and
 however often they came. A period has the count at its end less the count at its start. So only a
@@ -99,6 +99,8 @@ class Settlement(Struct, frozen=True, array_like=True, gc=False):
     n: int = 1
     minds_hedges: bool = False
     """False if 0.9.0 booked it, whose totals must stand."""
+    minds_losses: bool = False
+    """Positions that no log has may have run all the same. False if booked before 0.15.0."""
 
     @property
     def is_final(self) -> bool:
@@ -128,6 +130,8 @@ class _Added(Struct, kw_only=True, array_like=True, gc=False):
     """The cached count that a request's id gains with its first token, and from what date."""
     flex_at: float = NEVER
     """From this date it is known as flex work."""
+    flex_until: float | None = None
+    """The date of its first tokens, if those came later, and were not sent as flex work."""
 
 
 class Request(_Added, array_like=True, gc=False):
@@ -172,6 +176,23 @@ class Request(_Added, array_like=True, gc=False):
         if not any(each.outranks(new) for each in self.settlements):
             self.settlements = [*(each for each in self.settlements if not new.outranks(each)), new]
 
+    def settle_tier(self, flex_at: float, tokens_at: float, is_flex: bool) -> None:
+        """Take the first date of new flex claims, and the date and tier of the first new tokens.
+
+        Call it before `claim`.
+        """
+        known_at = min((claim[0] for claim in self.claims if claim[2]), default=NEVER)
+        if known_at <= tokens_at:
+            if flex_at >= known_at:
+                return
+            tokens_at, is_flex = known_at, self.is_flex(math.nextafter(known_at, math.inf))
+        flex_at = min(self.flex_at, flex_at)
+        self.flex_at = flex_at if is_flex or flex_at < tokens_at else NEVER
+        self.flex_until = tokens_at if not is_flex and flex_at < tokens_at < NEVER else None
+
+    def is_flex(self, before: float) -> bool:
+        return self.flex_at < min(before, NEVER) <= (self.flex_until or NEVER)
+
     def id_by(self, before: float) -> str:
         at, ending = self.id_ending
         return self.completion_id + ending * (at < before)
@@ -206,12 +227,12 @@ class Request(_Added, array_like=True, gc=False):
                 rank = its_rank if its_rank > rank else rank
                 if its_completion > completion or not prompt:
                     prompt, completion = its_prompt, its_completion
-        tier = FLEX if self.flex_at < min(before, NEVER) else ""
+        tier = FLEX if self.flex_at < NEVER and self.is_flex(before) else ""
         if rank >= 0:
             counts[tier, 0, RANKED[rank]] += sign
         free: dict[int, Bits] = {}
         if prompt:
-            cached, free = self._cached(claims, before)
+            cached, free = self._cached(claims, prompt, before)
             counts[tier, 0, _PROMPT] += sign * prompt
             counts[tier, 0, _CACHED] += sign * cached
             counts[tier, 0, _COMPLETION] += sign * completion
@@ -232,7 +253,9 @@ class Request(_Added, array_like=True, gc=False):
                 counts[attempt.ring, layer, ROWS] += sign * rows
                 counts[attempt.ring, layer, REPEATED] += sign * repeated
 
-    def _cached(self, claims: list[Claim], before: float) -> tuple[int, dict[int, Bits]]:
+    def _cached(
+        self, claims: list[Claim], prompt: int, before: float
+    ) -> tuple[int, dict[int, Bits]]:
         """The count to bill, and by choice the positions in it that have been run after all."""
         known = [each for each in self.settlements if each.at < before]
         # Only a release before 0.9.0 made a claim that settled nothing. It billed the least.
@@ -245,6 +268,16 @@ class Request(_Added, array_like=True, gc=False):
         known = [each for each in known if each.is_final] or self._not_overtaken(known, before)
         # Safeguard: the cached count is settled once
         settled = _first(known)
+        may_rise = not (settled.minds_losses and settled.is_exact)
+        total, free = self._net(settled, older, before, may_rise=may_rise)
+        if total >= prompt and settled.minds_losses:  # Some attempt's record must be missing.
+            return self._net(settled, older, before, may_rise=False)
+        return total, free
+
+    def _net(
+        self, settled: Settlement, older: list[int], before: float, *, may_rise: bool
+    ) -> tuple[int, dict[int, Bits]]:
+        """Like `_cached`, by one settlement. `may_rise`: what no attempt ran counts as cached."""
         total, free = 0, {}
         is_net = older or settled.is_exact or settled.sending is Sending.FIRST
         began = -math.inf if is_net else settled.began
@@ -255,7 +288,7 @@ class Request(_Added, array_like=True, gc=False):
                 cached -= self._overtaken(choice, cached, before)
             start = (choice << CHOICE_SHIFT) + cached
             if any(each.start != start and each.choice == choice for each in self.attempts):
-                cached, free[choice] = self._divide(choice, cached, began, before)
+                cached, free[choice] = self._divide(choice, cached, began, before, may_rise)
             total += cached
         return total, free
 
@@ -299,7 +332,9 @@ class Request(_Added, array_like=True, gc=False):
         best = max(fits)
         return [each for each, fit in zip(raced, fits, strict=True) if fit == best]
 
-    def _divide(self, choice: int, found: int, began: float, before: float) -> tuple[int, Bits]:
+    def _divide(
+        self, choice: int, found: int, began: float, before: float, may_rise: bool
+    ) -> tuple[int, Bits]:
         """Like `_cached`, for one prompt. A sending that `began` then `found` so many rows."""
         stretches = [
             (each, *stretch) for each in self.attempts for stretch in each.stretches(before)
@@ -313,7 +348,7 @@ class Request(_Added, array_like=True, gc=False):
                     own |= attempt.bits(start, end)
         # Rows that a head had sent may have been lost with it, and then run by another request.
         skipped = ran.bit_length() - ran.bit_count()
-        cached = max(found - own.bit_count() + (own >> found).bit_count(), skipped)
+        cached = max(found - own.bit_count() + (own >> found).bit_count(), skipped * may_rise)
         return cached, _lowest(ran & ~own, cached - skipped)
 
     def shed_repeats(self) -> list[Attempt]:

@@ -99,6 +99,8 @@ class _News(msgspec.Struct, gc=False):
     id_ending: tuple[float, str] = (NEVER, "")
     has_outlived: bool = False
     flex_at: float = NEVER
+    first_tokens: tuple[float, float, bool] = (NEVER, NEVER, False)
+    """Their date, when their sending arrived, and whether it was flex work."""
 
 
 class Booking:
@@ -160,6 +162,17 @@ class Booking:
         since = max(account.booked_through, self._head.closed)
         add_gap(self._db, account.run.name, cause, None, since, max(since, until))
 
+    def _keep_gap(self, account: Account, closed: float) -> None:
+        """A release before 0.15.0 may have closed a later period while this run had a gap.
+
+        The run's facts must be dated after that period, so its own goes on lacking them.
+        """
+        if (gap := account.gap(closed)) and gap.until < closed:
+            cause = f"{account.node} reported after a later period had been closed"
+            for spell in account.spells(gap):
+                add_gap(self._db, account.run.name, cause, None, spell.since, spell.until)
+            account.sealed = closed
+
     def _take_packed(
         self, arrival: Arrival, account: Account, packed: bytes, has_hole: bool
     ) -> bool:
@@ -183,6 +196,8 @@ class Booking:
             account.note_work(entry.at)
         if author is not account:
             author.note_work()
+        if has_facts and author.booked_through < self._head.closed <= now:
+            self._keep_gap(author, self._head.closed)
         earliest = 0 if is_old else author.through
         # Safeguard: nothing is booked into a closed period
         earliest = max(earliest, self._head.closed)
@@ -268,10 +283,12 @@ class Booking:
         news.latest = max(news.latest, min(born, now + RETENTION_S))
         news.claims.append(claim_of(at, delivery))
         news.flex_at = min(news.flex_at, at if delivery.flex else NEVER)
+        if delivery.prompt_tokens:
+            news.first_tokens = min(news.first_tokens, (at, began, delivery.flex))
         by_choice = delivery.cached_by_choice
         if delivery.prompt_tokens and by_choice and by_choice is not True:
             found = by_choice, delivery.is_exact, delivery.n
-            news.settlements.append(Settlement(at, delivery.sending, began, *found, True))
+            news.settlements.append(Settlement(at, delivery.sending, began, *found, True, True))
         news.completion_id, x, cached = delivery.completion_id.partition("x")
         if x:
             news.id_ending = min(news.id_ending, (at, x + cached))
@@ -422,6 +439,8 @@ class Booking:
             request.outlived_at = min(request.outlived_at or NEVER, news.first)
         for each in news.ranges:
             request.learn(*each)
+        if news.claims and min(request.flex_at, news.flex_at) < NEVER:
+            request.settle_tier(news.flex_at, news.first_tokens[0], news.first_tokens[2])
         for claim in news.claims:
             request.claim(claim)
         for settlement in news.settlements:
@@ -429,7 +448,6 @@ class Booking:
         request = self._older.apply(key, request, news.first, news.latest)
         request.completion_id = request.completion_id or news.completion_id
         request.id_ending = min(request.id_ending, news.id_ending)
-        request.flex_at = min(request.flex_at, news.flex_at)
         self._count(request, key[1], news.first, 1)
         if len(request.attempts) > MAX_ATTEMPTS:
             self._db.execute_many(

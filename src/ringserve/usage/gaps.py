@@ -31,15 +31,14 @@ def behind(db: Database, now: float) -> list[tuple[Account, Gap]]:
 
 
 def touching(
-    db: Database, head: Head, generation: int | None, since: float, until: float, *, is_closed: bool
+    db: Database, generation: int | None, since: float, until: float, *, is_closed: bool
 ) -> list[Gap]:
-    """The gaps of a period that has ended, accepted or not."""
+    """The gaps of a period that has ended, accepted or not, and those that keep it open."""
     of_runs, lost = [gap for _, gap in behind(db, until)], losses(db)
     found = [*of_runs, *lost, *judged(db, _logged(db, generation), until)]
     found += _left_out(db, generation, since, until)
-    # A log that the lost store had would be billed again, if it came after a later period closed.
-    holding = [gap for gap in lost if not gap.accepted]
-    holding += (gap for gap in of_runs if gap.since < head.lost_at)
+    # Closing a period closes all earlier time, and a log that came then could not be dated there.
+    holding = [*of_runs, *(gap for gap in lost if not gap.accepted)]
     touched = {*([] if is_closed else holding)}
     touched.update(gap for gap in found if gap.until >= since and gap.since < until)
     ordered = sorted(touched, key=lambda gap: (gap.cause, gap.since, gap.id))

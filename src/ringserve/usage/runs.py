@@ -3,6 +3,7 @@
 - A report is complete up to a time if every run is booked through that time, has ended whole, had
   no ring then, or is written off. Nothing is inferred from any other run's log.
 - No fact is dated before the time through which its run was booked, or in a closed period.
+- No period closes while a run has a gap in it or before it.
 - A run that had no gap in the closed periods never gets one there. So they are final.
 """
 

@@ -15,7 +15,7 @@ from datetime import UTC, datetime
 
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.fence import written_name
-from ringserve.protocol.usage import NEVER, Answer, Gap, Line, Query
+from ringserve.protocol.usage import Answer, Gap, Line, Query
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
 from ringserve.usage import final, gaps
@@ -156,7 +156,7 @@ class Search:
         is_closed = self._until <= head.closed
         listed = final.listed(db, query)
         if listed is None:
-            self._gaps = gaps.touching(db, head, number, since, until, is_closed=is_closed)
+            self._gaps = gaps.touching(db, number, since, until, is_closed=is_closed)
         else:
             self._gaps = listed
         if "stage" in query.by:  # Its lines have only rows.
@@ -359,7 +359,7 @@ class Search:
             "result": result or "unknown",
             **_summary(counts, ROWS, REPEATED, *TOKENS),
             "attempts": sum(bool(each.stretches(self._until)) for each in request.attempts),
-            **({"tier": FLEX} if request.flex_at < min(self._until, NEVER) else {}),
+            **({"tier": FLEX} if request.is_flex(self._until) else {}),
         }
 
 
