@@ -7,35 +7,22 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from ringserve.cli.batch import LEAST_REQUESTS, Window
-from ringserve.cli.batch_files import MAX_LINE, Files
+from ringserve.cli.batch import LEAST_REQUESTS, Outage, Window
+from ringserve.cli.batch_files import Files
+from ringserve.cli.batch_input import MAX_LINE
 from ringserve.proof.local import wait_for
 from ringserve.proof.oracle import Oracle
 from ringserve.system.errors import RingserveError
+from tests.cli.batches import request, results, write
 from tests.faults.scenario import BRISK, EAST, listens
-
-
-def request(number, tokens=8, **more):
-    body = {"prompt": f"w{number} é", "max_tokens": tokens, "seed": number, "ignore_eos": True}
-    line = {"custom_id": f"q{number}", "method": "POST", "url": "/v1/completions", "body": body}
-    return json.dumps(line | more, ensure_ascii=False)
-
-
-def write(folder, lines, encoding="utf-8", end="\n"):
-    (path := folder / "in.jsonl").write_bytes(end.join(lines).encode(encoding))
-    return path
 
 
 @contextmanager
 def opened(source, generation=None):
-    with source.with_name("out.jsonl").open("a+b") as output:
-        files = Files(source, output, generation)
-        files.begin()
+    with source.open("rb") as file, source.with_name("out.jsonl").open("a+b") as output:
+        files = Files(file, output, generation)
+        files.begin("m")
         yield files
-
-
-def results(folder):
-    return [json.loads(line) for line in (folder / "out.jsonl").read_bytes().splitlines()]
 
 
 @pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
@@ -44,7 +31,8 @@ def test_a_file_as_windows_saves_it_is_the_same_run(tmp_path, encoding):
         clean = [(files.id(line), line) for line in files.left()]
     with opened(write(tmp_path, [request(1), request(2), "", ""], encoding, "\r\n")) as files:
         assert [(files.id(line), line) for line in files.left()] == clean
-    assert json.loads(clean[0][1].body) == json.loads(request(1))["body"] | {"service_tier": "flex"}
+    added = {"service_tier": "flex", "model": "m"}
+    assert json.loads(clean[0][1].body("m")) == json.loads(request(1))["body"] | added
 
 
 @pytest.mark.parametrize(
@@ -56,11 +44,18 @@ def test_a_file_as_windows_saves_it_is_the_same_run(tmp_path, encoding):
         (request(1).encode(), "q1", "line 1 has the same"),
         (request(2, url="/v1/embeddings").encode(), "q2", "/v1/embeddings"),
         (request(2, method="GET").encode(), "q2", "GET"),
-        (request(2).encode("cp1252"), None, "UTF-8"),
+        (request(2).encode("cp1252"), "q2", "UTF-8"),
+        (request(2, body={"prompt": float("nan")}).encode(), "q2", "malformed"),
+        (request(2).encode().replace(b"w2", rb"\ud83d"), "q2", "malformed"),
+        (request(2).encode()[:-9], "q2", "truncated"),
+        (request(2, custom_id=2).encode(), 2, "Expected `str`"),
+        (b'{"body": {"custom_id": "x", "top_p": NaN}, "custom_id": "q2"}', "q2", "malformed"),
+        (b'{"body": {"custom_id": "x", "top_p": NaN}}', None, "malformed"),
+        (b'{"body": {"prompt": "%b"}, "custom_id": "q2"}' % (b"x" * MAX_LINE), "q2", "characters"),
         (b"x" * (2 * MAX_LINE + 5), None, "characters"),
         (b'{"body":' + b"[" * 100_000, None, "recursion"),
     ],
-    ids=range(9),
+    ids=range(16),
 )
 def test_a_bad_line_is_named_and_spoils_no_other(tmp_path, line, name, why):
     (source := tmp_path / "in").write_bytes(
@@ -113,6 +108,66 @@ def test_an_output_is_never_mixed_with_another_run_s_or_overwritten(tmp_path):
     assert "another input" in refusal()
     output.write_text(request(1))
     assert "something else" in refusal()
+
+
+@pytest.mark.parametrize(
+    "save",
+    ["\n".join, "\r\n\r\n".join, lambda lines: "\ufeff" + "\n".join(lines) + "\n\n"],
+    ids=["no last line break", "blank lines", "a byte order mark"],
+)
+def test_an_output_that_a_user_has_filtered_keeps_every_answer(tmp_path, save):
+    source, output = write(tmp_path, map(request, range(3))), tmp_path / "out.jsonl"
+    with opened(source) as files:
+        for line in files.left():
+            files.write(line, {"body": {"text": "a\u2028b\x85"}}, None)
+    first, _, last = output.read_text().splitlines()
+    output.write_bytes(kept := save([json.dumps(json.loads(first)), last]).encode())
+    with opened(source) as files:
+        [line] = files.left()
+        files.write(line, None, None)
+    assert output.read_bytes().startswith(kept)
+    saved = [json.loads(each) for each in output.read_text("utf-8-sig").splitlines() if each]
+    assert [each["custom_id"] for each in saved] == ["q0", "q2", "q1"]
+
+
+@pytest.mark.parametrize("numbers", [[0, 7, 2], [0], [0, 1, 2, 3]])
+def test_no_line_is_sent_that_the_input_lacked_at_the_start(tmp_path, numbers):
+    with opened(write(tmp_path, map(request, range(3)))) as files:
+        write(tmp_path, map(request, numbers))
+        sent = [line.custom_id for line in files.left()]
+    assert sent == ["q0", "q1", "q2"][: len(sent)] and files.input_has_changed
+
+
+@pytest.mark.parametrize("change", ["rename", "rewrite"])
+def test_an_output_that_is_replaced_during_the_run_stops_it(tmp_path, change):
+    output = tmp_path / "out.jsonl"
+    with opened(write(tmp_path, map(request, range(2)))) as files:
+        first, second = files.left()
+        files.write(first, None, None)
+        if change == "rename":
+            output.write_bytes(output.rename(tmp_path / "old").read_bytes())
+        else:
+            output.write_bytes(b"")
+        with pytest.raises(RingserveError, match="moved or changed"):
+            files.write(second, None, None)
+
+
+def test_a_run_that_is_continued_keeps_its_default_model(tmp_path):
+    with opened(source := write(tmp_path, [request(1)])):
+        pass
+    with opened(source) as files:
+        assert (files.default_model(["new", "m"]), files.default_model(["new"])) == ("m", None)
+
+
+def test_an_outage_is_counted_from_its_start_and_load_is_none():
+    outage = Outage()
+    for now in range(0, 3000, 100):
+        outage.note_load(now, "busy")
+    outage.note(3000, "a restart")
+    for now in range(5000, 5601, 5):
+        outage.note(now, "no ring")
+    with pytest.raises(RingserveError, match="no ring"):
+        outage.note(5605, "no ring")
 
 
 @pytest.mark.parametrize("places", [1, 700, 10**6])
@@ -175,7 +230,7 @@ def test_a_file_with_no_good_line_fails(cluster):
     assert "got `array`" in results(cluster.root)[0]["error"]["message"]
 
 
-def test_lines_that_are_left_when_their_generation_retires_become_errors(cluster):
+def test_lines_that_are_left_when_their_generation_retires_stay_open(cluster):
     write(cluster.root, (request(number) for number in range(1000)))
     cluster.up(cluster.plan(EAST, stand_in=BRISK))
     for wrong in (["--generation", 7], ["--url", "127.0.0.1:1"]):
@@ -185,12 +240,13 @@ def test_lines_that_are_left_when_their_generation_retires_become_errors(cluster
     process.kill()
     process.wait()
     cluster.load(cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK))
-    assert cluster.json(*batch(cluster, "--generation", 1))["done"] == 1000
+    done = cluster.run(*batch(cluster, "--generation", 1), check=False)
+    assert done.returncode == 1 and "generation 1 is no longer served" in done.stderr
     ends = {
         each["error"]["code"] if each["error"] else each["response"]["body"]["system_fingerprint"]
         for each in results(cluster.root)
     }
-    assert ends == {"generation-1", "generation_retired"}
+    assert ends == {"generation-1"}
 
 
 FAILS_LATE = """
@@ -227,4 +283,5 @@ def test_a_line_that_keeps_failing_late_is_an_error_unless_the_cluster_is_at_fau
         "q4": {"code": "invalid_value", "message": "line 4: it failed"},
     }
     [bill] = cluster.json("usage", "--by", "tenant", "--tenant", "default")["tenants"]
-    assert (bill["completed"], bill["completion_tokens"]) == (3, 3 * 8)
+    # One more token showed that the model works, before the first line was blamed.
+    assert (bill["completed"], bill["completion_tokens"]) == (3 + 1, 3 * 8 + 1)

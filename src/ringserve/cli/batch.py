@@ -1,19 +1,31 @@
-"""`ringserve batch`"""
+"""`ringserve batch`
+
+A run's input and models are fixed at its start. An error is saved only if its line is known to be
+at fault. Any other refusal is waited out, or else stops the run with that line still open.
+"""
 
 import argparse
 import asyncio
 import math
 import random
+import secrets
+import ssl
 import stat
 from collections import deque
+from collections.abc import Awaitable
+from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 import httpx2
 import msgspec
+from msgspec import Struct
 
 from ringserve.cli import gateways, options
-from ringserve.cli.batch_files import Files, Line
+from ringserve.cli.batch_files import Files
+from ringserve.cli.batch_input import Line
 from ringserve.cli.terminal import count, duration, say, show_result
 from ringserve.client.transport import AsyncTransport
 from ringserve.protocol.node import raise_file_limit
@@ -25,11 +37,21 @@ MOST_BYTES = 128 << 20
 """Of the bodies in flight."""
 SLOWDOWN = 3
 """More requests are sent at once until a token takes this many times as long as it has at best."""
-PASSING = (408, 409, 429, 502, 503, 504)
+OWN_FAULTS = (
+    *("invalid_json", "invalid_value", "unsupported_parameter", "context_length_exceeded"),
+    *("body_too_large", "idempotency_key_reused", "generation_retired"),
+)
+"""After the last two, the line's key has had its answer, and another would be billed again."""
+FAILURES = ("model_error", "internal_error")
+"""Either the line or the model is at fault."""
 MOST_FAILURES = 3
-"""A line that has had so many 500s is an error. The transport makes a late failure one of those."""
+BUSY = ("overloaded", "rate_limit_exceeded")
+BROKEN = (httpx2.TransportError, ssl.SSLError)
+NO_MODEL = "no model is loaded"
 GIVE_UP_S = 600.0
 """The run stops once no gateway has been able to serve for this long."""
+LAPSE_S = 300.0
+"""An outage is over once nothing has been turned away for this long."""
 PROGRESS_S = 5.0
 PACE_REPORTS = 24
 """The time left is at the pace of so many recent reports."""
@@ -54,11 +76,12 @@ def run(args: argparse.Namespace) -> None:
         raise RingserveError(f"{args.input} is read more than once, so it must be a plain file")
     if args.output.exists() and not args.output.is_file():
         raise RingserveError(f"{args.output} records the run, so it must be a plain file")
-    with args.output.open("a+b") as output:
-        files = Files(args.input, output, args.generation)
+    with args.input.open("rb") as source, args.output.open("a+b") as output:
+        files = Files(source, output, args.generation)
         try:
             if files.done < files.total:
                 asyncio.run(_Run(files, gateways.urls(args), args.generation).run())
+            files.check_output()
         finally:
             files.sync()
             args.known_so_far.update(lines=files.total, done=files.done, failed=files.failed)
@@ -91,116 +114,241 @@ class Window:
             self._answers, self._tokens, self._seconds = 0, 0, 0.0
 
 
+class Outage:
+    """For how long lines have been turned away, with none answered."""
+
+    def __init__(self) -> None:
+        self._since = self._noted_at = -math.inf
+        self._why = ""
+
+    def cause(self, now: float) -> str:
+        """Empty if the lines have since been taken. They may then wait for any time."""
+        return self._why if now - self._noted_at < LAPSE_S else ""
+
+    def note(self, now: float, why: str) -> None:
+        """Raise once it is time to stop."""
+        if not self.cause(now):
+            self._since = now
+        self._noted_at, self._why = now, why
+        if now - self._since > GIVE_UP_S:
+            raise RingserveError(f"nothing was answered for {duration(GIVE_UP_S)}: {why}")
+
+    def note_load(self, now: float, why: str) -> None:
+        """A gateway is busy, which is service."""
+        self._since, self._noted_at, self._why = now, now, why
+
+    def end(self) -> None:
+        self._why = ""
+
+
+class _Model(Struct):
+    id: str
+
+
+class _List(Struct):
+    data: list[_Model]
+
+
 class _Run:
     def __init__(self, files: Files, urls: list[str], generation: int | None) -> None:
         self._files, self._generation = files, generation
         self._window = Window(min(MOST_REQUESTS, raise_file_limit() // 2))
-        named = {"Ringserve-Generation": str(generation)} if generation else {}
-        try:
-            self._http = httpx2.AsyncClient(
-                transport=AsyncTransport(urls),
-                base_url="http://any",
-                headers=gateways.headers() | named,
-                timeout=None,
-            )
-        except ValueError as error:
-            raise OptionError(f"--url: {error}") from None
+        self._urls = urls
+        self._http = self._client(urls)
+        self._default: str | None = None
+        """The model of the lines that name none."""
+        self._last_model: str | None = None
         self._requests = self._bytes = 0
         self._has_room = asyncio.Event()
-        self._trouble: tuple[float, str] | None = None
-        """Since when no gateway has been able to serve, and why not."""
+        self._outage = Outage()
+        self._refusal = ""
+        """Why a line was left open, though the gateways answer."""
+        self._has_retired = False
+
+    def _client(self, urls: list[str]) -> httpx2.AsyncClient:
+        named = {"Ringserve-Generation": str(self._generation)} if self._generation else {}
+        try:
+            transport = AsyncTransport(urls)
+        except ValueError as error:
+            raise OptionError(f"--url: {error}") from None
+        headers = gateways.headers() | named
+        return httpx2.AsyncClient(
+            transport=transport, base_url="http://any", headers=headers, timeout=None
+        )
 
     async def run(self) -> None:
+        files = self._files
         try:
             async with self._http, asyncio.TaskGroup() as tasks:
-                await self._check()
-                self._files.begin()
-                watching = tasks.create_task(self._watch())
-                for line in self._files.left():
+                watchers = [tasks.create_task(self._report())]
+                await (self._check_generation() if self._generation else self._fix_models())
+                files.begin(self._default)
+                watchers.append(tasks.create_task(self._watch_health()))
+                for line in files.left():
                     await self._wait_for_fewer_than(self._window.size)
-                    self._requests, self._bytes = self._requests + 1, self._bytes + len(line.body)
-                    tasks.create_task(self._finish(line))
+                    if self._has_retired:
+                        break
+                    body = line.body(self._default)
+                    self._requests, self._bytes = self._requests + 1, self._bytes + len(body)
+                    tasks.create_task(self._finish(line, body))
+                    await asyncio.sleep(0)  # A burst of new connections would hold up the others.
                 await self._wait_for_fewer_than(1)
-                watching.cancel()
+                for watcher in watchers:
+                    watcher.cancel()
         except* (RingserveError, OSError) as errors:
             raise errors.exceptions[0] from None
+        if files.input_has_changed:
+            raise RingserveError("the input changed during the run; put it back to continue")
+        if files.done < files.total:
+            raise RingserveError(self._refusal)
 
     async def _wait_for_fewer_than(self, requests: int) -> None:
         while self._requests >= requests or self._bytes > MOST_BYTES:
             self._has_room.clear()
             await self._has_room.wait()
 
-    async def _check(self) -> None:
-        """Refuse a mistake that would otherwise turn every line into an error."""
-        try:
-            if not self._generation:
-                response = await self._http.get("/v1/models")
-            else:
-                response = await self._http.post("/tokenize", json={"prompt": ""})
-        except (httpx2.TransportError, httpx2.InvalidURL) as error:
-            raise RingserveError(f"cannot reach a gateway: {error}") from None
-        if response.status_code == 401:
-            raise RingserveError(gateways.NEEDS_KEY)
-        if response.status_code in (403, 404) or (
-            response.status_code == 410 and self._files.is_new
-        ):
+    async def _check_generation(self) -> None:
+        response = await _first_contact(self._http.post("/tokenize", json={"prompt": ""}))
+        # A generation that takes no new request may still answer a resend.
+        if response.status_code == 404 or (response.status_code == 410 and self._files.is_new):
             raise RingserveError(_error_of(response)["message"])
 
-    async def _finish(self, line: Line) -> None:
+    async def _fix_models(self) -> None:
+        """Settle the default model. A new run is refused if a line names one that is not served."""
+        files, is_first = self._files, True
+        while files.models:
+            try:
+                served = await self._served()
+            except RingserveError as error:
+                if is_first:
+                    raise
+                served, why = [], str(error)
+            else:
+                why = "the model that began this run is not served" if served else NO_MODEL
+            self._default, is_first = files.default_model(served), False
+            if served and files.is_new:
+                for model, number in files.models.items():
+                    if model and model not in served:
+                        names = " or ".join(map(repr, served))
+                        text = f"line {number}: the model {model!r} is not served; ask for {names}"
+                        raise RingserveError(text)
+            if self._default or not (files.is_new or None in files.models):
+                break
+            self._outage.note(clock.now(), why)
+            await asyncio.sleep(1)
+        self._outage.end()
+
+    async def _served(self) -> list[str]:
+        """The models that any gateway lists, since one may be behind. The default is first."""
+
+        async def listed(url: str) -> list[str] | RingserveError:
+            try:
+                async with self._client([url]) as http:
+                    response = await _first_contact(http.get("/v1/models"))
+                return [each.id for each in msgspec.json.decode(response.content, type=_List).data]
+            except msgspec.DecodeError:
+                text = f"{url} lists no models ({_error_of(response)['message']}); check `--url`"
+                return RingserveError(text)
+            except RingserveError as error:
+                return error
+
+        lists = await asyncio.gather(*map(listed, self._urls))
+        if not (heard := [each for each in lists if isinstance(each, list)]):
+            raise RingserveError(str(lists[0]))
+        return list(dict.fromkeys(chain(*sorted(heard, key=len, reverse=True))))
+
+    async def _finish(self, line: Line, body: bytes) -> None:
+        began = clock.now()
         if line.problem:
             message = f"line {line.number}: {line.problem}"
             self._files.write(line, None, {"code": "invalid_line", "message": message})
-        else:
-            began = clock.now()
-            response = await self._send(line)
-            body = _json_of(response)
+        elif response := await self._send(line, body):
+            answer = _json_of(response)
             described = {
                 "status_code": response.status_code,
-                "request_id": response.headers.get("x-request-id") or body.get("id"),
-                "body": body,
+                "request_id": response.headers.get("x-request-id") or answer.get("id"),
+                "body": answer,
             }
             if response.is_success:
-                usage = body["usage"]
+                usage = answer["usage"]
                 tokens = usage.get("completion_tokens", usage.get("output_tokens", 0))
                 self._window.note(clock.now() - began, tokens)
+                self._outage.end()
                 self._files.write(line, described, None)
             else:
                 error = _error_of(response)
                 error["message"] = f"line {line.number}: {error['message']}"
                 self._files.write(line, described, error)
-        self._requests, self._bytes = self._requests - 1, self._bytes - len(line.body)
+        self._requests, self._bytes = self._requests - 1, self._bytes - len(body)
         self._has_room.set()
 
-    async def _send(self, line: Line) -> httpx2.Response:
-        """Send a line until it has an answer or a lasting refusal. Its key makes that safe."""
-        headers = {"Idempotency-Key": self._files.id(line)}
-        failures = 0
+    async def _send(self, line: Line, body: bytes) -> httpx2.Response | None:
+        """Send a line until it is answered or known to be at fault. Its key makes that safe.
+
+        Return None if the line must stay open, and waiting cannot help.
+        """
+        key, failures = self._files.id(line), 0
+        model = self._last_model = line.model or self._default
         while True:
-            pause_s, trouble = 1.0, ""
-            try:
-                response = await self._http.post(line.url, content=line.body, headers=headers)
-            except httpx2.TransportError as error:
-                trouble = f"a gateway is down or has no ring; see `ringserve status` ({error})"
+            response = await self._post(line.url, body, key)
+            if _is_answer(response):
+                return response
+            code, why = _error_of(response).values()
+            is_unnamed = line.model is None and not self._files.has_fixed_model
+            if code == "idempotency_key_reused" and is_unnamed and body != line.body(None):
+                body = line.body(None)
+                continue
+            if code == "resend_expired":
+                self._refusal = f"line {line.number} can be sent again a day after its first try"
+                return None
+            if self._generation and code == "generation_retired":
+                self._refusal = f"{why}, so the lines that have no output need a new run"
+                self._has_retired = True
+                return None
+            if code in OWN_FAULTS or (self._generation and code == "model_not_found"):
+                return response
+            failures += code in FAILURES
+            if failures == MOST_FAILURES:
+                return response
+            # The last failure counts only just after the model has been seen to work.
+            if failures == MOST_FAILURES - 1 and not (
+                code in FAILURES and await self._works(model)
+            ):
+                failures -= 1
+            if code in BUSY:
+                self._outage.note_load(clock.now(), why)
             else:
-                if response.status_code == 401:
-                    raise RingserveError(gateways.NEEDS_KEY)
-                if response.is_success and "usage" not in _json_of(response):
-                    raise RingserveError("the server's answer is not a completion; check `--url`")
-                failures += response.status_code == 500
-                if response.status_code not in (*PASSING, 500) or failures == MOST_FAILURES:
-                    self._trouble = None
-                    return response
-                asked = response.headers.get("retry-after", "")
-                pause_s = min(int(asked), 60) if asked.isdecimal() else pause_s
-                is_served = response.status_code in (429, 500)
-                trouble = "" if is_served else _error_of(response)["message"]
-            since = self._trouble[0] if self._trouble else clock.now()
-            self._trouble = (since, trouble) if trouble else None
-            if clock.now() - since > GIVE_UP_S:
-                raise RingserveError(f"nothing was answered for {duration(GIVE_UP_S)}: {trouble}")
+                self._outage.note(clock.now(), why)
+            asked = response.headers.get("retry-after", "")
+            pause_s = min(int(asked), 60) if asked.isdecimal() else 1
             await asyncio.sleep(pause_s * random.uniform(1, 2))
 
-    async def _watch(self) -> None:
+    async def _works(self, model: str | None) -> bool:
+        """Whether the model can make one token, for a prompt that is not the input's."""
+        body = {"model": model, "prompt": "a", "max_tokens": 1, "service_tier": "flex"}
+        key = f"batch_check_{secrets.token_hex(16)}"
+        return _is_answer(await self._post("/v1/completions", msgspec.json.encode(body), key))
+
+    async def _post(self, path: str, body: bytes, key: str) -> httpx2.Response:
+        try:
+            return await self._http.post(path, content=body, headers={"Idempotency-Key": key})
+        except BROKEN as error:
+            text = f"a gateway is down or has no ring; see `ringserve status` ({error})"
+            return httpx2.Response(503, json={"error": {"message": text}})
+
+    async def _watch_health(self) -> None:
+        """A gateway holds flex work for minutes with no ring, so no line would show that soon."""
+        while True:
+            done = self._files.done
+            await asyncio.sleep(PROGRESS_S)
+            if done == self._files.done:
+                model = None if self._generation else self._last_model
+                with suppress(*BROKEN):
+                    response = await self._http.get("/health/" + quote(model or "", safe=""))
+                    if _error_of(response)["code"] == "no_ring":
+                        self._outage.note(clock.now(), "no ring can answer; see `ringserve status`")
+
+    async def _report(self) -> None:
         files = self._files
         recent = deque([(clock.now(), files.done)], PACE_REPORTS)
         while True:
@@ -214,7 +362,25 @@ class _Run:
             if per_s := (files.done - recent[0][1]) / (clock.now() - recent[0][0]):
                 words.append(f"about {duration((files.total - files.done) / per_s)} left")
             recent.append((clock.now(), files.done))
-            say(", ".join(words) + (f"; waiting: {self._trouble[1]}" if self._trouble else ""))
+            why = self._outage.cause(clock.now())
+            say(", ".join(words) + (f"; waiting: {why}" if why else ""))
+
+
+async def _first_contact(asking: Awaitable[httpx2.Response]) -> httpx2.Response:
+    """A mistake in the command is refused at once, and not waited out."""
+    try:
+        response = await asking
+    except (*BROKEN, httpx2.InvalidURL) as error:
+        raise RingserveError(f"cannot reach a gateway: {error}") from None
+    if response.status_code == 401:
+        raise RingserveError(gateways.NEEDS_KEY)
+    if response.status_code == 403:
+        raise RingserveError(_error_of(response)["message"])
+    return response
+
+
+def _is_answer(response: httpx2.Response) -> bool:
+    return response.is_success and "usage" in _json_of(response)
 
 
 def _json_of(response: httpx2.Response) -> dict[str, Any]:
@@ -225,6 +391,7 @@ def _json_of(response: httpx2.Response) -> dict[str, Any]:
 
 
 def _error_of(response: httpx2.Response) -> dict[str, str]:
-    unknown = {"code": "http_error", "message": f"HTTP {response.status_code}"}
+    status = "the body is no completion" if response.is_success else f"HTTP {response.status_code}"
+    unknown = {"code": "http_error", "message": status}
     error = _json_of(response).get("error")
     return {k: error.get(k, v) for k, v in unknown.items()} if isinstance(error, dict) else unknown
