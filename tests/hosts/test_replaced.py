@@ -8,6 +8,7 @@ import pytest
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from tests.faults.scenario import BRISK, Scenario, completion
+from tests.usage.bills import gaps_have_ended
 
 
 @pytest.mark.parametrize("fate", ["reports", "is switched off"])
@@ -37,8 +38,11 @@ def test_totals_never_call_themselves_complete_without_a_replaced_machines_rows(
         if fate == "reports":
             wait_for(lambda: usage(since) == (rows, True), "the earlier machine's rows")
             machines.kill(old, whole_host=True)
-        wait_for(lambda: usage(time.time())[1], "later totals to be complete")
+        wait_for(lambda: gaps_have_ended(machines), "the earlier machine's gap to end")
         assert usage(since, *until) == ((rows, True) if fate == "reports" else (0, False))
+        assert fate == "reports" or usage(time.time()) == (0, False)
+        for gap in machines.json("usage")["gap_details"]:
+            machines.run("usage", "--accept", gap["id"])
         since = time.time()
         rows = rows_of_an_answer(2)
         assert usage(since) == (rows, True)

@@ -47,6 +47,11 @@ def assert_billed(cluster, got, *, complete=True):
     return report
 
 
+def gaps_have_ended(cluster):
+    asked_at = time.time()
+    return all(gap["until"] < asked_at for gap in cluster.json("usage")["gap_details"])
+
+
 def serves(cluster):
     try:
         return httpx.get(f"{cluster.gateways[0]}/health", trust_env=False).is_success

@@ -14,7 +14,7 @@ import pytest
 
 from ringserve.proof.local import wait_for
 from ringserve.proof.processes import alive
-from tests.usage.bills import COLUMNS, RING, ask, assert_billed, recover, serves
+from tests.usage.bills import COLUMNS, RING, ask, assert_billed, gaps_have_ended, recover, serves
 
 
 def stop(cluster, *names):
@@ -224,7 +224,7 @@ def test_a_failover_names_each_host_and_a_lost_disk_is_a_gap_that_ends(cluster):
     before = cluster.json("usage")["stages"][1]["rows"]
     cluster.wipe("h2")
     cluster.replace("h2", "h9")
-    wait_for(lambda: cluster.json("usage", "--since", time.time())["complete"], "the gap to end")
+    wait_for(lambda: gaps_have_ended(cluster), "the gap to end")
     moved_at = time.time()
     ask(cluster, 3)
     report = cluster.json("usage")
