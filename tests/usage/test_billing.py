@@ -152,7 +152,7 @@ def test_a_month_can_be_closed_after_a_busy_host_is_lost(cluster):
     (gap,) = report["gap_details"]
     assert "h3" in gap["cause"] and gap["since"] >= lost_from
     assert cluster.json("usage", "--until", lost_from)["complete"]
-    closing = "usage", "--by", "day,tenant", "--csv", "--require-complete"
+    closing = "usage", "--by", "day,tenant", "--until", "0s", "--csv", "--require-complete"
     assert gap["id"] in cluster.run(*closing, check=False).stderr
     cluster.run("usage", "--accept", gap["id"], "--reason", "the disk is gone")
     header, *_ = cluster.run(*closing).stdout.splitlines()

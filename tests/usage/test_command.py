@@ -8,7 +8,9 @@ import time
 import httpx
 import pytest
 
+from ringserve.client.usage import is_complete
 from ringserve.proof.plans import ring
+from ringserve.usage.tables import DAY_S
 from tests.faults.holders import keep_most_copies_off
 
 TENANTS = {"acme": "key-of-acme-0123456789", "=1+cmd|x": "key-of-formula-0123456789"}
@@ -80,6 +82,41 @@ def test_tenants_in_every_format(up):
     assert "No usage" in up.run("usage", "--until", "2001-01-01").stdout
 
 
+def test_a_day_that_has_not_ended_is_not_complete(up):
+    began = time.time()
+    ask(up, "today")
+    *_, last = csv.DictReader(io.StringIO(up.run("usage", "--by", "day", "--csv").stdout))
+    assert last["complete"] == "false" or time.time() // DAY_S > began // DAY_S
+    refused = up.run("usage", "--by", "day", "--require-complete", check=False)
+    assert refused.returncode and "give an earlier --until" in refused.stderr
+    assert up.json("usage", "--by", "day", "--until", "0s")["complete"]
+
+
+def test_only_the_lines_of_days_that_have_ended_are_complete(books):
+    for number in 1, 2:
+        books.answer(number)
+        books.checkpoint(DAY_S if number == 1 else 1)
+    lines, gaps = books.export("day tenant")
+    assert [is_complete(line, gaps) for line in lines] == [True, False]
+    books.silent.add("h1")
+    books.checkpoint(1)
+    lines, gaps = books.export("day tenant")
+    assert [is_complete(line, gaps) for line in lines] == [False, False]
+
+
+@pytest.mark.parametrize(
+    ("words", "advice"),
+    [
+        (["--until", "2999-01-01"], "Wait until it has ended"),
+        (["--model", "nameless"], "Check --model"),
+        (["--generation", "99"], "Check --model and --generation"),
+    ],
+)
+def test_no_advice_names_a_gap_that_cannot_be_accepted(up, words, advice):
+    said = up.run("usage", *words).stderr
+    assert advice in said and "--accept" not in said
+
+
 @pytest.mark.parametrize(
     ("words", "complaint"),
     [
@@ -108,6 +145,7 @@ def test_a_lost_last_host_is_counted_from_the_rows_that_came_back(cluster):
     assert not report["complete"] and "host h3 did not report" in report["gaps"][-1]
     refused = cluster.run("usage", "--csv", "--require-complete", check=False)
     assert refused.returncode and "may lack rows" in refused.stderr and not refused.stdout
+    assert "--accept GAP" in refused.stderr
     cluster.run("usage", "--accept", ",".join(gap["id"] for gap in report["gap_details"]))
     assert len(cluster.json("usage", "--require-complete")["accepted_gaps"]) == 2
 

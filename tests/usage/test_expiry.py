@@ -1,12 +1,14 @@
 """Details outlast every resend that a gateway admits, so none is counted twice."""
 
 import random
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.usage import RESEND_S, Closed, Query, Sending
+from ringserve.system import clock
 from ringserve.usage import booking, search, service
 from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.log import DAY_S
@@ -326,8 +328,11 @@ def test_whatever_resends_gateways_admit_each_request_is_billed_once(seed):
     assert refused and books.size("requests") < len(most)
 
 
+@pytest.mark.parametrize("paused_s", [0, 300])
 @pytest.mark.parametrize("sending", [Sending.FIRST, Sending.RESENT])
-def test_an_excess_of_details_moves_no_horizon_past_a_stream_that_may_be_resumed(story, sending):
+def test_an_excess_of_details_moves_no_horizon_past_a_stream_that_may_be_resumed(
+    story, monkeypatch, sending, paused_s
+):
     async def tell(world):
         born = world.journal.runs_known_at - 3600
         stream = replace(ended(1, "unknown", began=born), sending=sending)
@@ -337,6 +342,7 @@ def test_an_excess_of_details_moves_no_horizon_past_a_stream_that_may_be_resumed
                 gateway.running = lambda: [stream]
                 gateway.add(ended(2, "completed", began=born + 1))
                 await world.usage()
+            monkeypatch.setattr(service, "clock", Mock(now=lambda: clock.now() + paused_s))
             ledger._expire_at = 0
             await until(lambda: ledger._expire_at)
             assert ledger._horizon <= born

@@ -219,3 +219,16 @@ def test_a_record_with_no_room_says_so_and_recovers(path, monkeypatch, cause):
     writer.add(batch((7000, 0, 0, 4)))
     assert not reap(reader, seen)
     assert seen[7000] == 4
+
+
+def test_a_session_with_no_room_is_a_gap_until_an_entry_has_all_its_rows(path, monkeypatch):
+    monkeypatch.setattr(record, "RETRY_FULL_S", 0)
+    monkeypatch.setattr(record, "MAX_ENTRIES", 3)
+    writer, reader, seen = Record(path), RecordReader(path), {}
+    writer.add(batch((7, 0, 0, 3), (14, 1, 0, 3), (23, 2, 2, 5)))
+    assert reap(reader, seen)
+    writer.add(batch((23, 2, 5, 6)))
+    assert reap(reader, seen) and 23 not in seen
+    monkeypatch.setattr(record, "MAX_ENTRIES", 4)
+    writer.add(batch((23, 2, 6, 7)))
+    assert not reap(reader, seen) and seen == {7: 3, 14: 3, 23: 7}

@@ -6,16 +6,20 @@ import os
 import shutil
 import threading
 import time
+import zlib
+from base64 import b64encode
 from contextlib import AsyncExitStack, closing
 from pathlib import Path
+from random import Random
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from ringserve.client.link import ask_ledger as ask
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.usage import Accept, Entry, Query
-from ringserve.usage import log, record, service
+from ringserve.usage import log, record, scribe, service
 from ringserve.usage import reporter as reporting
 from tests.usage.model import RINGS, batch, ring_id
 from tests.usage.world import answered, fill_disk, full, new_stage, run_stage, until
@@ -464,3 +468,22 @@ def test_rows_that_come_after_a_runs_last_entry_are_left_for_the_next_run(story)
             assert await world.usage() == (5, "")
 
     story(tell)
+
+
+@pytest.mark.parametrize("writer", ["splits entries", "is of 0.14.0"])
+@pytest.mark.parametrize("is_synced", [False, True])
+def test_long_names_make_no_hole_in_a_log(tmp_path, monkeypatch, writer, is_synced):
+    if writer == "is of 0.14.0":
+        monkeypatch.setattr(scribe, "ENTRY_BYTES", 1 << 30)
+    names = (b64encode(Random(n).randbytes(384)).decode() for n in range(2100))
+    with closing(scribe.Scribe(tmp_path, "gateway", "g", 1, log.Disk())) as own:
+        own.deliver(1, [replace(answered(n), tenant=name) for n, name in enumerate(names)])
+        if is_synced:
+            own.confirm(own.log.sync())
+        entries, position = [], 0
+        while position < own.log.end:
+            report = own.log.read(1, position)
+            assert report.start == position < report.end
+            entries, position = entries + report.entries, report.end
+    assert sum(len(msgpack.decode(zlib.decompress(e))["deliveries"]) for e in entries) == 2100
+    assert (max(map(len, entries)) > log.REPORT_BYTES) == (writer == "is of 0.14.0")

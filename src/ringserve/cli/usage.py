@@ -19,7 +19,6 @@ from ringserve.protocol.usage import (
 )
 from ringserve.system.errors import OptionError, RingserveError
 from ringserve.usage.accounting import REPEATED, ROWS, TOKENS, WARMING, summary_columns
-from ringserve.usage.earlier.exports import CHANGED
 
 STAGE_COLUMNS = ("generation", "ring", "index", "host", "layers", ROWS, REPEATED)
 REQUEST_COLUMNS = ("id", "generation", "tenant", "began", "result", ROWS, REPEATED, *TOKENS)
@@ -92,9 +91,7 @@ def run(args: argparse.Namespace) -> None:
 def _report(args: argparse.Namespace, query: Query, lines: list[Line], answer: Answer) -> None:
     gaps = [described(gap) for gap in answer.gaps if not gap.accepted]
     accepted = [described(gap) for gap in answer.gaps if gap.accepted]
-    advice = "`ringserve usage --accept GAP` accepts a gap that will not close"
-    if any(gap.cause == CHANGED for gap in answer.gaps):
-        advice = "Use the earlier export"
+    advice = ". ".join(dict.fromkeys(usage.advice(gap) for gap in answer.gaps if not gap.accepted))
     if args.require_complete and gaps:
         raise RingserveError(f"the report may lack rows or tokens: {listed(gaps)}. {advice}")
     if args.json:
@@ -116,7 +113,9 @@ def _report(args: argparse.Namespace, query: Query, lines: list[Line], answer: A
     if args.csv:
         writer = csv.writer(sys.stdout)
         writer.writerow([*columns, "complete"])
-        writer.writerows([*map(_inert, row), "false" if gaps else "true"] for row in cells)
+        for line, row in zip(lines, cells, strict=True):
+            is_complete = usage.is_complete(line, answer.gaps)
+            writer.writerow([*map(_inert, row), "true" if is_complete else "false"])
     elif lines:
         rows = [[*map(_readable, columns, row)] for row in cells]
         show(*table([name.upper() for name in columns], rows))

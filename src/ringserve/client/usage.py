@@ -1,4 +1,4 @@
-"""Reads an operator's question about usage."""
+"""Reads an operator's question about usage, and says what the answer's gaps mean."""
 
 import re
 import time
@@ -10,7 +10,9 @@ from msgspec import Struct
 from ringserve.gateway.api.ids import parse_completion_id
 from ringserve.protocol.usage import Gap, Grouping, Line, Query
 from ringserve.system.errors import OptionError
-from ringserve.usage.search import utc
+from ringserve.usage.earlier.exports import CHANGED
+from ringserve.usage.runs import gap_id
+from ringserve.usage.search import OPEN_DAY, utc
 
 MAX_LINES = 100_000
 """In one report of the control API, which the loader holds in memory."""
@@ -18,11 +20,19 @@ UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 LATEST_TIME = 1e11
 DATE = re.compile(r"[0-9]{4}-?([0-9]{2}-?[0-9]{2}|W[0-9]{2}(-?[0-9])?)([Tt ]|$)")
 """Python takes any character for the `T`, and so would read a date's zone as a time of day."""
+ADVICE = {
+    gap_id("future"): "Wait until it has ended, or give an earlier --until",
+    gap_id("unsure"): "Try again once the store is sound",
+    gap_id("unconfirmed"): "Try again once the store is sound",
+    gap_id("widened"): "Ask for whole hours of UTC",
+    gap_id("expired"): "Ask for totals of whole hours of UTC",
+}
+"""By id, for the gaps that come from the question or the moment, and cannot be accepted."""
 
 
 class Report(Struct, frozen=True):
     complete: bool
-    """No gap is open, so these counts are final."""
+    """No gap is open. If the period has an `until`, these counts are then final."""
     lines: list[Line]
     gaps: list[Gap]
     since: float | None
@@ -33,6 +43,23 @@ class Report(Struct, frozen=True):
 def described(gap: Gap) -> str:
     times = f"from {utc(gap.since)} to" if gap.since else "up to"
     return f"{gap.cause} (gap {gap.id}: {times} {utc(gap.until)})"
+
+
+def advice(gap: Gap) -> str:
+    """How to get a report without this open gap."""
+    if gap.cause == CHANGED:
+        return "Use the earlier export"
+    if gap.id == gap_id(gap.cause):
+        return "Check --model and --generation"
+    return ADVICE.get(gap.id, "`ringserve usage --accept GAP` accepts a gap that will not close")
+
+
+def is_complete(line: Line, gaps: list[Gap]) -> bool:
+    """Whether no open gap concerns this line of a report."""
+    return all(
+        gap.accepted or (gap.cause == OPEN_DAY and str(line["day"]) < utc(gap.since)[:10])
+        for gap in gaps
+    )
 
 
 def _keys(words: str) -> tuple[Grouping, ...]:

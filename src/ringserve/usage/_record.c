@@ -9,6 +9,9 @@ typedef struct {
     uint32_t start, placement;
 } Kept;
 
+/* `record.NOWHERE`. */
+enum { NOWHERE = 0 };
+
 /* `record.SEAT`. */
 typedef struct {
     uint64_t session;
@@ -43,10 +46,10 @@ static int take_seat(Record *record, Seat *seat, const Entry *row) {
     entry->session = session_of(row);
     entry->tenant = row->tenant;
     entry->began = row->began;
-    entry->start = choice_of(row) | row->position;
+    entry->start = seat->session == entry->session ? seat->serial : choice_of(row) | row->position;
     entry->placement = row->placement;
     record->serial = record->serial % UINT32_MAX + 1;
-    *seat = (Seat){entry->session, index, record->serial};
+    *seat = (Seat){entry->session, index, index == NOWHERE ? entry->start : record->serial};
     return !PySequence_DelItem(record->spare, left - 1);
 }
 
@@ -57,7 +60,8 @@ static int mark(Record *record, const Entry *row) {
         return 0;
     }
     Seat *seat = (Seat *)record->seats.buf + number;
-    if (seat->session != session_of(row) && !take_seat(record, seat, row))
+    int has_entry = seat->session == session_of(row) && seat->entry != NOWHERE;
+    if (!has_entry && !take_seat(record, seat, row))
         return 0;
     /* The release store keeps the order that the agent relies on: entry, then mark. */
     uint64_t mark = ((uint64_t)seat->serial << 32) + (choice_of(row) | row->position) + 1;

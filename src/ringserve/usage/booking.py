@@ -136,7 +136,7 @@ class Booking:
         if report.after <= account.position < report.end:
             # Safeguard: a hole in a log is a gap
             has_hole = report.start > account.position
-            account.written_off_at = 0
+            account.written_off_at, account.heard_at = 0, arrival.at
             position = report.start
             for packed in report.entries:
                 if position >= account.position:

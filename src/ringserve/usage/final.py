@@ -32,6 +32,13 @@ def keep(db: Database, query: Query, gaps: list[Gap]) -> None:
     promise(db)
 
 
+def keep_end(db: Database, until: float) -> None:
+    """Note that a report with no end of its own has called the time before `until` final."""
+    if until > last_end(db):
+        db.execute("INSERT INTO usage_final VALUES (?, 0, '', NULL)", (until,))
+        promise(db)
+
+
 def last_end(db: Database) -> float:
     return float(db.execute("SELECT MAX(until) FROM usage_final")[0][0] or 0)
 

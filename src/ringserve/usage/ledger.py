@@ -59,6 +59,8 @@ class Ledger:
             known = {number for (number,) in db.execute("SELECT generation FROM usage_generations")}
             new = [(n, *facts) for n, facts in journaled.generations.items() if n not in known]
             tables.put_generations(db, head, new)
+            # Accepting a clock's gap may have opened time again, and that must have the names.
+            db.execute("UPDATE usage_generations SET since = ? WHERE since > ?", [head.closed] * 2)
             is_recovery = journaled.recovered not in (0, head.recovered)
             if is_recovery or (head.was_missing and journaled.generations):
                 recovery.begin(db, head, journaled.named, now)

@@ -26,6 +26,7 @@ import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -43,7 +44,8 @@ KEPT_GIB = 24
 SEGMENT_BYTES = 4 << 20
 """As much again is reserved ahead."""
 REPORT_BYTES = 512 << 10
-"""More than the largest entry."""
+LARGEST_BYTES = 3 << 20
+"""A report may have this much if its first entry needs that. A longer entry must be damage."""
 MAX_HELD_BYTES = 16 << 20
 RUN_FOLDER = re.compile(r"\d{10}-\d+(\.\w+)?")
 """Its place in order, its run, and until it is closed, the page cache that it was written in."""
@@ -377,15 +379,16 @@ class Log:
         on_disk = self.ends.get(run, self.synced)
         for segment in self._segments:
             start = max(after, segment.start)
-            size = min(REPORT_BYTES, min(segment.end, on_disk) - start)
-            if segment.run == run and size > 0:
+            left = min(segment.end, on_disk) - start
+            if segment.run == run and left > 0:
                 with suppress(FileNotFoundError), segment.path.open("rb") as file:
-                    entries, size = _split(os.pread(file.fileno(), size, start - segment.start))
+                    read = partial(os.pread, file.fileno())
+                    entries, size = _next_entries(read, start - segment.start, left)
                     if entries:
                         return Report(run, after, start, start + size, entries)
         start = max(after, on_disk)
-        held = self._held[start - on_disk :][:REPORT_BYTES] if run == self._run else b""
-        entries, size = _split(bytes(held))
+        held = self._held[start - on_disk :] if run == self._run else b""
+        entries, size = _next_entries(lambda size, _: bytes(held[:size]), 0, len(held))
         return Report(run, after, start, start + size, entries)
 
     def close(self) -> None:
@@ -453,6 +456,15 @@ def _write_all(file: int, data: bytes | bytearray, offset: int) -> None:
     done = 0
     while done < len(data):
         done += os.pwrite(file, data[done:], offset + done)
+
+
+def _next_entries(read: Callable[[int, int], bytes], at: int, left: int) -> tuple[list[bytes], int]:
+    """Like `_split`, for as much of the `left` bytes from `at` as one report takes."""
+    data = read(min(left, REPORT_BYTES), at)
+    first_end = LENGTH.size + int.from_bytes(data[: LENGTH.size], "little")
+    if len(data) < first_end <= min(left, LARGEST_BYTES):
+        data = read(first_end, at)
+    return _split(data)
 
 
 def _split(data: bytes) -> tuple[list[bytes], int]:

@@ -12,8 +12,8 @@ There is no lock, since either process may be stopped or killed at any instructi
   mark equals an old one.
 
 Memory is reserved before it is mapped, because a write to a hole in a full tmpfs is a SIGBUS.
-With no room for a session, the stage serves on and counts it in `dropped`. The ledger then has its
-rows only from later stages, and says that reports may lack rows.
+With no room for a session, the stage serves on, and counts each of its rows in `dropped`, for the
+ledger to name a gap. If room comes while the session runs, it gets an entry with all its rows.
 """
 
 import fcntl
@@ -45,7 +45,8 @@ ENTRY = np.dtype(
     ]
 )
 SEAT = np.dtype([("session", "<u8"), ("entry", "<u4"), ("serial", "<u4")])
-"""What the stage remembers of each seat. `serial` is the high half of its session's marks."""
+"""What the stage remembers of each seat. `serial` is the high half of its session's marks, or while
+`entry` is `NOWHERE`, the session's first position."""
 HEADER_BYTES = 1024
 FIRST_BYTES = 64 << 10
 """Room for a thousand sessions. A record grows as it needs to."""

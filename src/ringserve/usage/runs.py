@@ -43,6 +43,8 @@ class Account(msgspec.Struct, array_like=True):
     """If the journal lacks it, the time of the first work that its log shows."""
     is_closing: bool = False
     """At its last checkpoint, it had yet to close an earlier run on its disk."""
+    heard_at: float = 0
+    """When a part of its log was last booked."""
 
     def note_work(self, at: float = 0) -> None:
         """Note that the log shows work at this time, which may precede what the journal says."""

@@ -12,7 +12,7 @@ A round is `checkpoint`, `log.sync` and `confirm`. Every method may block on the
 import errno
 import logging
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -35,7 +35,7 @@ from ringserve.protocol.usage import (
     Trouble,
 )
 from ringserve.usage import earlier_records, roster, streams
-from ringserve.usage.log import HARMLESS, WITH_ROSTER, Disk, Log
+from ringserve.usage.log import HARMLESS, REPORT_BYTES, WITH_ROSTER, Disk, Log
 from ringserve.usage.record_reader import Ranges, RecordReader
 
 STEP_S = 60
@@ -47,6 +47,8 @@ IDLE_S = 10
 """How often a run with no work makes a checkpoint."""
 AT_ONCE = 2000
 """Deliveries in one entry."""
+ENTRY_BYTES = REPORT_BYTES * 15 // 16
+"""Of those deliveries. Names that do not compress still fit in a report."""
 FULL = errno.ENOSPC, errno.EDQUOT
 
 log = logging.getLogger(__name__)
@@ -222,8 +224,8 @@ class Scribe:
     ) -> None:
         """`lost`: there were more, for which the node had no room."""
         for at in range(0, len(deliveries), AT_ONCE):
-            some = tuple(deliveries[at : at + AT_ONCE])
-            self._append(Entry(now, some, left_by=left_by, follows_a_loss=lost))
+            for some in _by_size(tuple(deliveries[at : at + AT_ONCE])):
+                self._append(Entry(now, some, left_by=left_by, follows_a_loss=lost))
 
     def _append(self, entry: Entry) -> None:
         if entry.through and (self._closing or not self._has_inherited):
@@ -356,3 +358,11 @@ class Scribe:
                 raise errors[0]
         more = bool(self.log.owed({**self.booked, report.run: report.end}))
         return replace(report, collected=0 if more else self.collected, more=more)
+
+
+def _by_size(deliveries: tuple[Delivery, ...]) -> Iterator[tuple[Delivery, ...]]:
+    if (half := len(deliveries) // 2) and len(msgspec.msgpack.encode(deliveries)) > ENTRY_BYTES:
+        yield from _by_size(deliveries[:half])
+        yield from _by_size(deliveries[half:])
+    else:
+        yield deliveries

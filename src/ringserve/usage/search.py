@@ -55,6 +55,7 @@ HOURS_AT_ONCE = 24 * 7
 FOR_EVER = 3600.0 * 2**29
 
 UNSURE = "the loader cannot tell whether its store has lost anything; see `ringserve status`"
+OPEN_DAY = "the last day has not ended"
 
 _OWN = tenant_id(OWN_TENANT)
 _Group = tuple[int, int, str, int, str]
@@ -186,10 +187,20 @@ class Search:
             is_closed = query.until is not None
         if query.every_gap:
             self._gaps += gaps.rewinds(db)
+        elif query.until is None and "day" in query.by:
+            self._judge_days(until)
         elif listed is None:
             self._gaps += gaps.rewinds_about(db, query.since, query.until)
             if is_closed and self._collected.is_sure and all(gap.accepted for gap in self._gaps):
                 final.keep(db, query, self._gaps)
+
+    def _judge_days(self, now: float) -> None:
+        """Each day is a period of its own, and only those before today can be final."""
+        midnight = now // DAY_S * DAY_S
+        self._gaps += gaps.rewinds_about(self._db, self._query.since, midnight)
+        if self._since < midnight and all(gap.accepted for gap in self._gaps):
+            final.keep_end(self._db, midnight)
+        self._gaps.append(make_gap("future", OPEN_DAY, midnight, midnight + DAY_S))
 
     def _read_range(self) -> Iterator[bool]:
         low = min(-_hour(-self._since), self._until)

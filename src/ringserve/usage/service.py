@@ -63,6 +63,8 @@ CATCH_UP_S = 60.0
 EXPIRE_AFTER_S = 600.0
 """Nothing expires for this long after a start, so a wrong clock can be set before it costs any."""
 EXPIRE_S = 30.0
+RUNNING_STEPS = 7
+"""A request that ran may be resumed, so it holds back this many steps of the horizon."""
 RECORD_S = 10.0
 """How often the ledger's changes are logged, if no report asks for that."""
 CONFIRM_S = 15.0
@@ -118,8 +120,9 @@ class LedgerService:
         self._share_at = 0.0
         self._shared: Journaled | None = None
         self._horizon: float | None = None
-        self._running: deque[tuple[float, float]] = deque()
-        """When each `Report.running_since` was heard. Both rise."""
+        self._running_since = deque([wire.NEVER], RUNNING_STEPS)
+        """The least `Report.running_since` that was heard before each of the horizon's last steps.
+        It goes by steps and not by time, since a loader that is paused hears nothing."""
         self._latest = 0.0
         """No run is booked through a later time."""
         self._rewinds: list[wire.Gap] = []
@@ -247,7 +250,8 @@ class LedgerService:
         while clock.now() >= self._expire_at and self._loader.word.sure:
             if not await self._call(self._ledger.expire):
                 await self._share()  # So that every gateway which has heard a horizon is awaited.
-                self._horizon = await self._call(partial(self._advance, self._running_since()))
+                self._horizon = await self._call(partial(self._advance, min(self._running_since)))
+                self._running_since.append(wire.NEVER)
                 self._expire_at = clock.now() + EXPIRE_S
                 return
             if self._hurry.is_set() or clock.now() >= until:
@@ -255,16 +259,6 @@ class LedgerService:
 
     def _advance(self, running_since: float) -> float:
         return self._ledger.advance(self._now(), running_since)
-
-    def _running_since(self, heard: float = wire.NEVER) -> float:
-        """The oldest birth of a request that ran in the last `GONE_S`, and may be resumed."""
-        running = self._running
-        while running and running[-1][1] >= heard:
-            running.pop()
-        running.append((clock.now(), heard))
-        while running[0][0] < running[-1][0] - GONE_S:
-            running.popleft()
-        return running[0][1]
 
     def _hang_up(self) -> None:
         for node in self._nodes.values():
@@ -321,7 +315,7 @@ class LedgerService:
             raise LinkError("this loader no longer leads")
         else:
             future: asyncio.Future[wire.Booked] = asyncio.get_running_loop().create_future()
-            self._running_since(message.running_since)
+            self._running_since[-1] = min(self._running_since[-1], message.running_since)
             arrival = Arrival(*node.name, self._now(), message)
             is_answer = node.collected < node.asked <= message.collected
             self._waiting.append((node, arrival, future, is_answer))
