@@ -57,7 +57,7 @@ class Exchange(Rig):
         ask = APIS[api].parse(json.dumps(BODIES[api] | OPTIONS[api] | changes).encode())
         arrival = Arrival(1, "t", ask, 5.0)
         arrival = resuming(arrival, after) if after else arrival
-        connection = Mock(stream=self._write, end_stream=self._write)
+        connection = Mock(stream=self._write, end_stream=self._write, current=Mock(headers={}))
         self.reply = Reply(connection, arrival, Mock(), lambda _: True)
         self.clients[1] = Client(1)
         self.call("arrived", arrival)

@@ -1,6 +1,7 @@
 """What the official clients get from a scripted model on real processes."""
 
 import json
+import re
 import shutil
 import subprocess
 import sys
@@ -31,6 +32,7 @@ SCRIPTS = [
     ["<json>", '{"city": "Lund",', ' "unit": "°C"}'],
     ["<tags>", *TAGGED],
     ["<draft>", "So:<think>", *TAGGED],
+    ["<both>", "<think>Hm.", " So.</think>", "Well,", CALL.replace("{}", '{"city": "Rome"}')],
     ["<mention>", "I will look for <think> tags.", CALL.replace("{}", '{"city": "Bern"}')],
 ]
 SCHEMA = {"type": "json_schema", "json_schema": {"name": "place", "schema": PLACE}}
@@ -188,20 +190,89 @@ process.stdout.write(await relayed.finalContent());
 """
 
 
-def from_node_s_helper(gateway, script):
+def from_node_s_helper(gateway, script, **more):
     if not (shutil.which("node") and Path(sys.prefix, "node_modules/openai").exists()):
         pytest.skip("needs Node.js and its openai package")
     body = {"model": "m", "messages": HI, "temperature": 0}
-    body["chat_template_kwargs"] = {"cue": "<first>"}
+    body |= {"chat_template_kwargs": {"cue": "<first>"}} | more
     argv = ["node", "--input-type=module", "-e", STREAM + script, f"{gateway}/v1", json.dumps(body)]
     return subprocess.check_output(argv, cwd=sys.prefix, text=True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it overwrites the fields that it does not know"
-)
 def test_the_stream_helper_for_node_gathers_all_the_thinking(gateway):
-    assert from_node_s_helper(gateway, GATHER) == "".join(SCRIPTS[4][2:5])
+    assert from_node_s_helper(gateway, GATHER) == f"I could@{CALL} No."
+
+
+@pytest.mark.parametrize(
+    "more",
+    [
+        {"logprobs": True, "n": 2},
+        {"include_reasoning": False},
+        {"max_tokens": 3},
+        {"tools": tools(), "chat_template_kwargs": {"cue": "<both>"}},
+    ],
+)
+def test_the_stream_helper_for_node_gathers_the_whole_answer_and_its_ids(gateway, more):
+    def gist(choice):
+        said = choice["message"]
+        calls = [call["function"] for call in said.get("tool_calls", ())]
+        texts = said["content"] or "", said.get("reasoning"), said.get("reasoning_content")
+        return *texts, calls, choice["token_ids"], choice["logprobs"], choice["finish_reason"]
+
+    more = {"chat_template_kwargs": {"cue": "<first>"}, "return_token_ids": True} | more
+    script = "console.log(JSON.stringify(await stream.finalChatCompletion()));"
+    gathered = json.loads(from_node_s_helper(gateway, script, **more))
+    body = {"messages": HI, "temperature": 0} | more
+    whole = httpx.post(f"{gateway}/v1/chat/completions", json=body, timeout=None).json()
+    assert list(map(gist, gathered["choices"])) == list(map(gist, whole["choices"]))
+
+
+@pytest.mark.parametrize("logprobs", [False, True])
+def test_the_stream_helper_for_python_keeps_no_ids_that_pass_for_the_answer_s(gateway, logprobs):
+    body = {"model": "m", "messages": HI, "temperature": 0, "logprobs": logprobs}
+    body["extra_body"] = {"return_token_ids": True, "chat_template_kwargs": {"cue": "<first>"}}
+    with openai.OpenAI(base_url=f"{gateway}/v1", api_key="none", max_retries=0) as client:
+        [whole] = client.chat.completions.create(**body).choices
+        with client.chat.completions.stream(**body) as stream:
+            choices = [event.chunk.choices[0] for event in stream if event.type == "chunk"]
+            assert not hasattr(stream.get_final_completion().choices[0], "token_ids")
+    assert [token for each in choices[1:] for token in each.token_ids] == whole.token_ids
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize("more", [{"include_reasoning": False}, {"stop": [" No.</think>I"]}])
+def test_every_token_id_has_its_log_probability(gateway, stream, more):
+    def ask(**body):
+        body |= {"messages": HI, "temperature": 0, "logprobs": True, "return_token_ids": True}
+        body["chat_template_kwargs"] = {"cue": "<first>"}
+        text = httpx.post(f"{gateway}/v1/chat/completions", json=body, timeout=None).text
+        for part in re.findall(r"(?m)^(?:data: )?(\{.*)$", text):
+            [choice] = json.loads(part)["choices"]
+            yield from zip(choice["token_ids"], choice["logprobs"]["content"], strict=True)
+
+    pairs, plain = list(ask(stream=stream, **more)), list(ask())
+    assert len(pairs) > 5 and pairs == plain[: len(pairs)]
+
+
+@pytest.mark.parametrize(
+    ("asked", "openai_s", "anthropic_s"),
+    [(None, None, None), ("flex", "flex", "batch"), ("priority", "default", "standard")],
+)
+def test_an_answer_states_its_tier_if_the_request_names_one(gateway, asked, openai_s, anthropic_s):
+    def post(path, **body):
+        body["service_tier"] = asked
+        return httpx.post(f"{gateway}/v1/{path}", json=body, timeout=None).json()
+
+    assert post("chat/completions", messages=HI, max_tokens=1).get("service_tier") == openai_s
+    assert post("responses", input="Hi", max_output_tokens=1).get("service_tier") == openai_s
+    assert post("messages", messages=HI, max_tokens=1)["usage"].get("service_tier") == anthropic_s
+
+
+def test_flex_work_that_can_never_fit_gets_a_400(gateway):
+    body = {"prompt": [[7] * 4000] * 128, "echo": True, "max_tokens": 0, "logprobs": 1}
+    body["service_tier"] = "flex"
+    answer = httpx.post(f"{gateway}/v1/completions", json=body, timeout=None)
+    assert (answer.status_code, answer.json()["error"]["param"]) == (400, "service_tier")
 
 
 def test_a_stream_that_node_s_helper_passes_on_has_its_text_once(gateway):

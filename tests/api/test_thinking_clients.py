@@ -1,6 +1,7 @@
 """A thinking model on a ring of real processes, as stock clients and our own commands see it."""
 
 import asyncio
+import json
 import subprocess
 
 import openai
@@ -10,7 +11,7 @@ pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
 from ringserve.proof.client import Call, Client, Request
-from ringserve.proof.local import HANG_S
+from ringserve.proof.local import HANG_S, RINGSERVE
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.plans import ring
 from tests.api.turns import HI, scripted, tools
@@ -54,3 +55,12 @@ def test_thinking_reaches_each_client_apart_and_any_cut_answer_can_be_sent_back(
     argv = [str(word) for word in cluster.argv("chat", "--seed", 1, "Hi")]
     done = subprocess.run(argv, capture_output=True, text=True, timeout=HANG_S)
     assert (done.stderr, done.stdout) == ("perhaps 7\n\n", "12\n")
+
+
+def test_the_reference_prints_one_line_for_a_call_with_line_breaks(tmp_path):
+    scripted(tmp_path, ["<asked>", '<tool_call>{"name": "f", "arguments": {\r\n}}</tool_call>'])
+    body = {"messages": HI, "max_tokens": 9, "temperature": 0}
+    body["tools"] = [{"name": "f", "input_schema": {"type": "object"}}]
+    argv = [*RINGSERVE, "reference", tmp_path, "--api", "messages"]
+    [line] = subprocess.check_output(argv, input=json.dumps(body).encode()).splitlines()
+    assert json.loads(line)["content"][0]["input"] == {}

@@ -1,6 +1,7 @@
 """`return_token_ids` gives exactly the tokens that the model read and wrote."""
 
 import json
+from string import ascii_lowercase
 
 import pytest
 
@@ -69,6 +70,15 @@ def test_a_stream_has_each_once_wherever_it_is_resumed(joined, body):
         rest = joined.post(body, first.events[count - 1][0])
         joined.run_dry()
         assert ids_in(*chunks(first.events[:count] + rest.events)) == expected
+
+
+@pytest.mark.parametrize(
+    "ending", [{"stop": list(ascii_lowercase)}, {"stop_token_ids": list(range(150))}]
+)
+def test_each_has_its_log_probability_however_the_answer_ends(joined, ending):
+    for choice in joined.whole(PLAIN | {"logprobs": 1, "n": 3} | ending)["choices"]:
+        assert choice["finish_reason"] == "stop"
+        assert len(choice["logprobs"]["token_logprobs"]) == len(choice["token_ids"])
 
 
 def test_an_echo_with_no_answer_has_no_ids_of_its_own(joined):

@@ -1,11 +1,16 @@
 """Waiting works through real proxies: HAProxy as `ringserve deploy` sets it up, and nginx."""
 
+import json
+import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import httpx
 import openai
@@ -16,7 +21,7 @@ from ringserve.deploy.contents import balancer_settings
 from ringserve.proof.client import Request
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
-from tests.faults.scenario import BRISK, completion, http_status
+from tests.faults.scenario import BRISK, completion, http_status, listens
 from tests.proxies import PROXIES, proxy
 
 NGINX = """
@@ -38,7 +43,8 @@ def free_address():
 
 def serve(cluster, address, program, *options):
     with (cluster.root / f"{program}.log").open("ab") as log:
-        cluster.spawn([*proxy(program), *options], log)
+        process = cluster.spawn([*proxy(program), *options], log)
+    (cluster.root / f"{program}.pid").write_text(str(process.pid))
     wait_for(lambda: http_status(f"http://{address}/health") == 200, program)
     return f"http://{address}"
 
@@ -188,32 +194,78 @@ try {
   console.log("cut");
 }
 """
+WAYS = {
+    "nginx": nginx,
+    "two nginx": lambda cluster: nginx(cluster, nginx(cluster)),
+    "haproxy": haproxy,
+    "direct": lambda cluster: cluster.gateways[0],
+}
 
 
 @pytest.mark.parametrize(
-    ("api", "connection"),
-    [("completions", "keep-alive"), ("responses", "keep-alive"), ("completions", "close")],
+    ("api", "connection", "way"),
+    [
+        ("completions", "keep-alive", "nginx"),
+        ("responses", "keep-alive", "nginx"),
+        ("completions", "close", "direct"),
+        ("completions", "close", "haproxy"),
+        ("responses", "close", "nginx"),
+        ("completions", "keep-alive", "two nginx"),
+    ],
 )
-def test_node_sees_a_cut_behind_nginx_and_on_a_connection_that_closes(cluster, api, connection):
+def test_node_sees_a_cut_behind_proxies_and_on_a_connection_that_closes(
+    cluster, api, connection, way
+):
     if not (shutil.which("node") and Path(sys.prefix, "node_modules/openai").exists()):
         pytest.skip("needs Node.js and its openai package")
     cluster.up(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
-    url = cluster.gateways[0] if connection == "close" else nginx(cluster)
-    argv = ["node", "--input-type=module", "-e", NODE, f"{url}/v1", api, connection]
+    argv = ["node", "--input-type=module", "-e", NODE, f"{WAYS[way](cluster)}/v1", api, connection]
     with subprocess.Popen(argv, cwd=sys.prefix, stdout=subprocess.PIPE, text=True) as node:
         assert node.stdout.readline() in ("length\n", "response.incomplete\n")
         cluster.kill("gw1")
         assert node.stdout.read() == "cut\n"
 
 
-def test_node_s_events_behind_nginx_have_only_the_usual_lines(cluster):
-    """A program's own `fetch`, such as `examples/resuming.mjs`, may read them before the client."""
+def test_a_reloaded_haproxy_keeps_connection_close_out_of_the_streams_of_fetch(cluster):
+    cluster.up(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
+    url, by_fetch = haproxy(cluster), {"Sec-Fetch-Mode": "cors"}
+    balancer = int((cluster.root / "haproxy.pid").read_text())
+    with httpx.Client(base_url=url, headers=by_fetch, timeout=HANG_S, trust_env=False) as client:
+        assert "Connection" not in client.get("/live").headers
+        os.kill(balancer, signal.SIGUSR1)  # As the old process gets in a reload.
+        wait_for(lambda: not listens(urlsplit(url).port), "the port to close")
+        stream = client.post("/v1/completions", json=completion(stream=True))
+        assert "Connection" not in stream.headers and "[DONE]" in stream.text
+        assert client.get("/live").headers["Connection"] == "close"
+
+
+def events_in(text):
+    """Each event's name and data, as the standard for server-sent events has them read."""
+    events = []
+    for block in text.split("\n\n")[:-1]:
+        fields = [line.partition(":")[::2] for line in block.split("\n")]
+        data = "\n".join(value.removeprefix(" ") for name, value in fields if name == "data")
+        events.append((dict(fields).get("event"), data if data == "[DONE]" else json.loads(data)))
+    return events
+
+
+def test_node_s_events_are_the_usual_ones_to_a_program_that_reads_them_first(cluster):
+    """A program's own `fetch` may. One that resumes, as `resuming.mjs` does, gets no marks."""
     cluster.up(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
     url, chat = nginx(cluster), {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 20}
     bodies = {"chat/completions": chat, "messages": chat}
     bodies["responses"] = {"input": "Hi", "max_output_tokens": 20}
     with httpx.Client(headers={"X-Stainless-Lang": "js"}, timeout=HANG_S) as client:
         for path, body in bodies.items():
-            text = client.post(f"{url}/v1/{path}", json=body | {"stream": True}).text
-            events = text.replace(": keep-alive\n", "")
-            assert re.fullmatch(r"((id: .+\n)?(event: .+\n)?data: .+\n\n+)+", events), path
+            ask = partial(client.post, f"{url}/v1/{path}", json=body | {"stream": True})
+            text = ask(headers={"Ringserve-Copy": "true"}).text.replace(": keep-alive\n", "")
+            usual = r"((: copy .+\n)*(id: .+\n)?(event: .+\n)?data: .+\n\n+)+"
+            assert re.fullmatch(usual, text), path
+            marked = ask().text
+            by_line = re.findall(r"(?m)^(?:event:( .*)\n)?data: (.*)$", marked)
+            assert events_in(marked) == [
+                (name or None, data if data == "[DONE]" else json.loads(data))
+                for name, data in by_line
+            ]
+            assert by_line[-1][1] == "[DONE]" or by_line[-1][0] == events_in(text)[-1][0]
+            assert "error" not in {name.strip() for name in re.findall(r"event:(.*)", marked)}

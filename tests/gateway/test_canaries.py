@@ -281,7 +281,7 @@ def test_a_conversation_keeps_its_side_when_its_client_edits_the_history(asked, 
     client = rig.ask(messages=chat(*asked), generation=2)
     arrival = rig.core.answers.requests[client.number].arrival
     rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
-    reply = Reply(Mock(), arrival, Mock(), lambda _: True)
+    reply = Reply(Mock(current=Mock(headers={})), arrival, Mock(), lambda _: True)
     reply.begin(client.heading)
     reply.add(Text(client.number, answer, 1, Finish.LENGTH))
     rig.call("answered", 2, *reply.answers)

@@ -25,7 +25,7 @@ def bills(tokens, style=None, endpoint="chat"):
     for index, token in enumerate(tokens):
         finish = Finish.LENGTH if index == len(tokens) - 1 else 0
         rig.give(rig.opens[0], index, token if type(token) is bytes else token.encode(), finish)
-    connection, ask = Mock(), Mock(stream=False, token_ids=False, endpoint=endpoint)
+    connection, ask = Mock(), Mock(stream=False, token_ids=False, tier="", endpoint=endpoint)
     reply = Reply(connection, Mock(unix_time=0, ask=ask), Mock(), lambda _: True)
     reply.begin(replace(client.heading, style=style or Style()))
     reply.add(told.call_args.args[1])

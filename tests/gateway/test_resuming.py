@@ -57,7 +57,7 @@ class Gateway(Rig):
             1, tenant, parse(json.dumps(BODY | changes).encode(), chat=True), 5.0, key
         )
         arrival = resuming(arrival, after) if after else arrival
-        connection = Mock(stream=self._write, end_stream=self._write)
+        connection = Mock(stream=self._write, end_stream=self._write, current=Mock(headers={}))
         self.reply = Reply(connection, arrival, Mock(), lambda _: True)
         self.client = self.clients[1] = Client(1)
         self.call("arrived", arrival)

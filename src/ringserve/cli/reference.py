@@ -67,7 +67,8 @@ def run(args: argparse.Namespace) -> None:
         except ApiError as error:
             response = APIS[args.api or "chat"].error_body(error)
             refusals.append(f"line {number}: {error}")
-        sys.stdout.buffer.write(response + b"\n")
+        # A call's arguments are as the model spaced them. JSON has no line break in a string.
+        sys.stdout.buffer.write(b" ".join(response.splitlines()) + b"\n")
         sys.stdout.buffer.flush()
     if refusals:
         raise RingserveError(f"{len(refusals)} refused, the first on {refusals[0]}")

@@ -9,6 +9,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import groupby, islice
 
+from msgspec.structs import replace
+
 from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.ids import CompletionId
@@ -19,18 +21,16 @@ from ringserve.gateway.conversation import answer_key
 from ringserve.gateway.instructions import Text
 from ringserve.gateway.requests import Arrival
 from ringserve.gateway.web.connection import Connection
+from ringserve.gateway.web.cut_marks import CutMark, cut_mark
 from ringserve.gateway.writers import BODY_PIECE_BYTES, ChoicesWriter, Writer, writer_for
 
 JSON = b"Content-Type: application/json\r\n"
-EVENTS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
+UNBUFFERED = b"X-Accel-Buffering: no\r\n"
+EVENTS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\n" + UNBUFFERED
 PADDING = b"\n"
 """Keeps an unstreamed answer alive. JSON may begin with any number of these."""
 KEEP_ALIVE = b": keep-alive\n"
 """Once OpenAI's client has seen an id, it takes a blank line after a comment for an empty event."""
-UNFINISHED, ITS_END = b": \xe2\x80", b"\xa6\n"
-"""A comment, divided within a character. A proxy that speaks HTTP/1.0 on both sides ends a cut
-stream as it would a whole one. The official Python clients raise if one ends like this. Other
-clients are not sent it, since some decode each read by itself."""
 BEHIND_BYTES = 256 << 10
 """A stream that falls further behind is dropped if its tenant has no room."""
 SEPARATE_PIECES = 512
@@ -114,7 +114,8 @@ class Reply:
         self._waiting = _Queue()
         self._copy = bytearray()
         """Comments with the tokens' copy. They leave only once the text of those tokens does."""
-        self._marks_cuts = self._is_unfinished = False
+        self._mark = CutMark()
+        self._is_unfinished = False
 
     @property
     def answers(self) -> set[int]:
@@ -126,23 +127,26 @@ class Reply:
     def announce(self, name: CompletionId | None) -> None:
         if not self.arrival.ask.stream:
             self.is_padded = True
-            self.connection.begin_response(JSON)
+            self.connection.begin_response(JSON + UNBUFFERED)
         elif not self.streaming:
             self.streaming = True
             asked = self.connection.current
-            is_python = asked.headers.get(b"x-stainless-lang") == b"python"
-            self._marks_cuts = asked.http_1_0 and is_python
+            needs_name = self.arrival.ask.endpoint == "messages"
+            self._mark = cut_mark(asked.headers, http_1_0=asked.http_1_0, needs_name=needs_name)
             self.connection.begin_response(EVENTS + (_names(name, self.label) if name else b""))
+            if self._mark.start:  # The first event may be held back.
+                self.connection.stream(self._marked(b""))
 
     def keep_alive(self) -> None:
-        comment = KEEP_ALIVE if self.arrival.ask.event_ids else KEEP_ALIVE + b"\n"
+        is_in_event = self.arrival.ask.event_ids or self._mark.begins_event
+        comment = KEEP_ALIVE if is_in_event else KEEP_ALIVE + b"\n"
         self.connection.stream(PADDING if self.is_padded else self._marked(comment))
 
     def _marked(self, data: bytes, *, is_last: bool = False) -> bytes:
-        if not self._marks_cuts:
+        if not self._mark.start:
             return data
-        before, self._is_unfinished = ITS_END * self._is_unfinished, not is_last
-        return before + data + UNFINISHED * self._is_unfinished
+        before, self._is_unfinished = self._mark.rest * self._is_unfinished, not is_last
+        return before + data + self._mark.start * self._is_unfinished
 
     def placed(self, ring: int) -> None:
         self._ring = ring
@@ -153,6 +157,9 @@ class Reply:
         self.heading = heading
         ask = self.arrival.ask
         created = heading.id.born // 1000 or int(self.arrival.unix_time)
+        headers = self.connection.current.headers if ask.stream else {}
+        if b"x-stainless-helper-method" in headers:
+            heading = replace(heading, helper=headers.get(b"x-stainless-lang", b""))
         self._writer = writer_for(heading, created, ask)
         if not ask.stream:
             return

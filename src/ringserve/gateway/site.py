@@ -28,7 +28,7 @@ from ringserve.backends.memo import Memo
 from ringserve.gateway import metrics
 from ringserve.gateway.api.endpoints import APIS, Api, api_at
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.api.fields import LABELS, STORED, Labels
+from ringserve.gateway.api.fields import LABELS, STORED, Labels, invalid
 from ringserve.gateway.api.prompt import MAX_CHARACTERS_A_TOKEN, Prompt, prepare
 from ringserve.gateway.api.request import Ask
 from ringserve.gateway.api.tokenize import JOBS, Job
@@ -74,6 +74,7 @@ USUAL_HEAD_BYTES = 8 << 10
 """Each connection may hold this much of an unfinished head, whatever strangers hold."""
 FLEX_SHARE = 0.25
 """Of the gateway's connections and of its memory, flex requests hold at most this much."""
+TOO_LARGE_FOR_FLEX = "is flex, which cannot hold so large a request; send fewer prompts or choices"
 LOGPROB_BYTES = 80
 USUAL_TOKENS = 4096
 MOST_LOGPROBS = 700_000
@@ -462,6 +463,8 @@ class Site:
                 self.charge(exchange, size)
             if flex:
                 arrival = replace(arrival, ask=replace(arrival.ask, flex=True))
+                if not self._flex.could_hold(exchange.charged_bytes):
+                    raise invalid("service_tier", TOO_LARGE_FOR_FLEX)
                 size = max(exchange.charged_bytes, BUDGET_BYTES // self._max_connections)
                 self._flex.take(tenant, size)
                 self._flex_bytes[arrival.client] = size

@@ -310,6 +310,10 @@ class Budget:
     def has_room(self, tenant: str, size: int) -> bool:
         return self._held[tenant] + size <= GREED * (self._total - self.used - size)
 
+    def could_hold(self, size: int) -> bool:
+        """Whether there would be room if nothing else were held."""
+        return size <= GREED * (self._total - size)
+
     def is_small(self, tenant: str) -> bool:
         """Whether the tenant has less than half of an equal share of what is in use."""
         return 2 * (self._held[tenant] + 1) * len(self._held) <= self.used

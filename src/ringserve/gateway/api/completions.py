@@ -13,6 +13,9 @@ from ringserve.gateway.api.logprobs import ChatNotes, CompletionNotes
 from ringserve.gateway.api.request import Ask
 from ringserve.gateway.api.response import Body, Encoder, Heading
 
+MOST_PIECES = 256
+"""The events that an encoder keeps are joined once there are so many."""
+
 
 class ChoiceEncoder(Encoder):
     """The envelope of OpenAI's two completion APIs, which differ only within a choice."""
@@ -43,7 +46,10 @@ class ChoiceEncoder(Encoder):
     def chunk(self, events: list[Event], tokens: int, notes: bytes) -> bytes:
         return self._chunk(events, tokens, notes, tokens)
 
-    def _chunk(self, events: list[Event], tokens: int, notes: bytes, ids_end: int) -> bytes:
+    def _chunk(
+        self, events: list[Event], tokens: int, notes: bytes, ids_end: int | None, more: bytes = b""
+    ) -> bytes:
+        """With None for `ids_end`, the chunk has no `token_ids`. `more` goes into its choice."""
         has_ids = self._ask.token_ids and self._heading.answer_ids[self._ids_sent : ids_end]
         if self._begun and not (events or notes or has_ids):
             return b""
@@ -53,7 +59,7 @@ class ChoiceEncoder(Encoder):
             self._chunk_opening,
             self._prompt_ids(is_in_choice=False),
             self._heading.choice,
-            self._delta(events),
+            more + self._delta(events),
             self._closing(end, notes, ids_end),
             usage,
         )
@@ -92,8 +98,8 @@ class ChoiceEncoder(Encoder):
             "model": heading.model,
             "system_fingerprint": f"generation-{heading.id.generation}",
         }
-        if self._ask.flex:
-            fields["service_tier"] = "flex"
+        if self._ask.tier:
+            fields["service_tier"] = self._ask.tier
         if heading.drawn_seed is not None:
             fields["seed"] = heading.drawn_seed
         return b"{%b," % _fields(fields)
@@ -105,11 +111,11 @@ class ChoiceEncoder(Encoder):
             return b""
         return b'"prompt_token_ids":%b,' % encode(ids.tolist())
 
-    def _closing(self, end: End | None, notes: bytes, ids_end: int) -> bytes:
+    def _closing(self, end: End | None, notes: bytes, ids_end: int | None) -> bytes:
         logprobs = self.NOTES.splice(notes) if self._heading.style.logprobs else b"null"
         reason = encode(end.reason) if end else b"null"
         ids = b""
-        if self._ask.token_ids:
+        if self._ask.token_ids and ids_end is not None:
             new = list(self._heading.answer_ids[self._ids_sent : ids_end])
             self._ids_sent += len(new)
             ids = b'%b"token_ids":%b,' % (self._prompt_ids(is_in_choice=True), encode(new))
@@ -142,10 +148,40 @@ class ChatEncoder(ChoiceEncoder):
     WHOLE = "chat.completion"
     HAS_PROMPT_IN_CHOICE = _has_calls = False
 
+    def __init__(self, heading: Heading, created: int, ask: Ask) -> None:
+        super().__init__(heading, created, ask)
+        self._said: list[Event] = []
+        """The answer so far, if it must be restated."""
+
     def chunk(self, events: list[Event], tokens: int, notes: bytes) -> bytes:
-        # OpenAI's stream helpers count the log probabilities of a choice's first chunk twice.
-        role = self._chunk([], tokens, b"", 0) if notes and not self._begun else b""
+        helper, role = self._heading.helper, b""
+        if not self._begun and helper == b"python" and self._ask.token_ids:
+            # It keeps the first chunk's ids. With none, nobody can take them for the answer's.
+            role = self._chunk([], tokens, b"", None)
+        elif not self._begun and notes:
+            # OpenAI's stream helpers count the log probabilities of a choice's first chunk twice.
+            role = self._chunk([], tokens, b"", 0)
+        if helper == b"js":
+            return role + self._for_node_s_helper(events, tokens, notes)
         return role + super().chunk(events, tokens, notes)
+
+    def _for_node_s_helper(self, events: list[Event], tokens: int, notes: bytes) -> bytes:
+        """It keeps only the last value of a field that it does not know.
+
+        So the last chunk has all the ids. If there was thinking, it also has the whole `message`,
+        and no text in its delta, which the helper would add to that.
+        """
+        if self._said or any(type(each) is Reasoning for each in events):
+            self._said += events
+            if len(self._said) > MOST_PIECES:
+                self._said = joined(self._said)
+        if not (end := _end(events)):
+            return self._chunk(events, tokens, notes, 0)
+        if not self._said:
+            return self._chunk(events, tokens, notes, tokens)
+        data = self._chunk(events[:-1], tokens, notes, 0)
+        message = bytes(self._message(self._said)) + b","
+        return data + self._chunk([end], tokens, b"", tokens, message)
 
     def _delta(self, events: list[Event]) -> bytes:
         if self._begun and len(events) == 1 and type(only := events[0]) is Content:

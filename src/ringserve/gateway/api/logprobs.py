@@ -3,6 +3,7 @@
 A long answer's take seconds to write, which must not all fall due at its end. So a token becomes a
 note of finished JSON, notes that are joined are notes too, and a response only splices them.
 A note spells its token, so it waits for that token's text, and says no more than is sent of it.
+With `return_token_ids` nothing is held back, since the ids spell the tokens anyway.
 """
 
 from abc import ABC, abstractmethod
@@ -41,6 +42,12 @@ class Notes(ABC):
         if spelled or not logprobs[0][0]:  # Otherwise it is one of the `stop_token_ids`.
             self._waiting.append((self._size, text, logprobs))
         self._size += len(text)
+        return spelled
+
+    def add_whole(self, packed: bytes) -> bytes:
+        """As `add`, for a token whose note is sent whatever becomes of its text."""
+        spelled, logprobs = _unpack(packed)
+        self._written.append(self._note(logprobs[0], logprobs[1:]))
         return spelled
 
     def hide(self, size: int) -> None:

@@ -321,7 +321,8 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
     logprobs = sampling.logprobs is not None
     options = replace(prompt.options, sampler=sampler, logprobs=logprobs)
     silent = _silent(sampling, features) if ask.extras.skip_special_tokens else frozenset()
-    prompt = replace(prompt, options=options, style=Style(thinking, calling, logprobs, silent))
+    style = Style(thinking, calling, logprobs, silent, ask.token_ids)
+    prompt = replace(prompt, options=options, style=style)
     return replace(prompt, style=_style(prompt, options.seed))
 
 

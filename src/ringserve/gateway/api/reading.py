@@ -16,6 +16,8 @@ class Style(Struct, frozen=True):
     logprobs: bool = False
     silent: frozenset[bytes] = frozenset()
     """Special tokens that are spelled only so that a stop string can match them."""
+    token_ids: bool = False
+    """Every token's id is sent, so each has its log probability, even if its text is not sent."""
 
 
 class Reader:

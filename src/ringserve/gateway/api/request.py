@@ -161,6 +161,12 @@ class Ask(Struct, frozen=True):
     """The client's copy of the stream that it resumes: see `gateway.copies`."""
     flex: bool = False
     """It waits instead of being refused, and yields to all other work."""
+    names_tier: bool = False
+
+    @property
+    def tier(self) -> str:
+        """The tier that its answer states, if any."""
+        return "flex" if self.flex else "default" * self.names_tier
 
     @property
     def chat(self) -> bool:
@@ -339,6 +345,7 @@ def ask_of(body: ChatBody, is_chat: bool, fields: dict[str, Raw]) -> Ask:
         copy=body.ringserve_copy or "",
         session=label_hash(fields, "session_id"),
         flex=bytes(fields.get("service_tier", b"")) == b'"flex"',
+        names_tier=bytes(fields.get("service_tier", b"null")) != b"null",
     )
 
 

@@ -37,6 +37,8 @@ class Heading(Struct, frozen=True):
     prompt_ids: TokenIds | None = None
     answer_ids: Sequence[int] = ()
     """It grows as the answer does."""
+    helper: bytes = b""
+    """The language of the official stream helper that will gather the chunks, if one will."""
 
     def names(self) -> bytes:
         """The fields by which an answer names itself, its model and its generation."""

@@ -20,6 +20,7 @@ class AnswerText:
         "_hidden",
         "_longest",
         "_notes",
+        "_notes_all",
         "_released",
         "_silent",
         "_silent_at",
@@ -32,6 +33,7 @@ class AnswerText:
         self, stops: tuple[bytes, ...], notes: Notes | None = None, style: Style = _PLAIN
     ) -> None:
         self._notes = notes
+        self._notes_all = style.token_ids
         self._hidden = None
         if notes and (thinking := style.thinking) and thinking.shown == "hidden":
             self._hidden = ThoughtParser(thinking)
@@ -48,8 +50,8 @@ class AnswerText:
 
     def add(self, token: bytes, finish: int) -> str:
         """Take the next token's text and its `Finish`, and return what it releases."""
-        if self._notes:
-            token = self._notes.add(token, self._silent)
+        if notes := self._notes:
+            token = notes.add_whole(token) if self._notes_all else notes.add(token, self._silent)
         pending = safe = self._held + token
         if self._silent and token in self._silent:
             self._silent_at.append(range(len(self._held), len(pending)))

@@ -19,6 +19,7 @@ _ERROR_TYPES = {
     500: "api_error",
     503: "overloaded_error",
 }
+_TIERS = {"": b"", "default": b',"service_tier":"standard"', "flex": b',"service_tier":"batch"'}
 _SIGNATURE = b'"signature":"unsigned"'
 """Nothing checks a signature, but clients do not send back thinking that has none."""
 _DELTA = event(b"content_block_delta", b',"index":%%d,"delta":{%b}')
@@ -38,6 +39,7 @@ _FINISH = event(b"message_delta", b',"delta":{%b},%b') + event(b"message_stop")
 class MessagesEncoder(BlockEncoder):
     def __init__(self, heading: Heading, created: int, ask: Ask) -> None:
         self._heading = heading
+        self._tier = _TIERS[ask.tier]
         self._max_tokens = ask.max_tokens
         self._arguments: list[bytes] = []
         """They wait for the call's end. Clients parse each part, and raise or lose text if it is no
@@ -100,8 +102,8 @@ class MessagesEncoder(BlockEncoder):
         cached = self._heading.cached_field(b'"cache_read_input_tokens":%d,')
         return (
             b'"usage":{"input_tokens":%d,%b"cache_creation_input_tokens":0,"output_tokens":%d,'
-            b'"output_tokens_details":{"thinking_tokens":%d}}'
-        ) % (uncached, cached, tokens, thinking_tokens)
+            b'"output_tokens_details":{"thinking_tokens":%d}%b}'
+        ) % (uncached, cached, tokens, thinking_tokens, self._tier)
 
 
 def _input(arguments: str) -> tuple[bytes, bytes]:

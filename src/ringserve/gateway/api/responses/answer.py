@@ -70,7 +70,8 @@ class ResponsesEncoder(BlockEncoder):
             b'{%b,"object":"response","created_at":%d,"error":null,"store":false,'
             b'"previous_response_id":null,"truncation":"disabled",%b,'
         ) % (heading.names(), created, ask.translation.repeated)
-        self._opening += b'"service_tier":"flex",' * ask.flex
+        if ask.tier:
+            self._opening += b'"service_tier":%b,' % encode(ask.tier)
         self._request = heading.id.request.hex().encode()
         self._items: list[bytes] = []
         self._text = bytearray()
