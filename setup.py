@@ -28,7 +28,7 @@ def native(path, libraries=(), options=(), build=""):
         include_dirs=[str(SOURCE / "system")],
         depends=sorted(map(str, SOURCE.rglob("*.h"))),
         libraries=list(libraries),
-        extra_compile_args=[*OPTIONS, *options],
+        extra_compile_args=[*OPTIONS, "-fstack-clash-protection", *options],
         extra_link_args=OPTIONS,
         py_limited_api=True,
     )

@@ -39,7 +39,7 @@ def prefilled(whole, length, first_block):
 def seconds(whole, table):
     """Of the whole step, its products, its attention and its logits."""
     engine = whole._engine
-    steps = np.concatenate(engine._layers)
+    steps = engine._steps[: engine._starts[-1]]
     x = np.random.default_rng(0).standard_normal(engine._x[: len(table)].shape, np.float32)
     runs, sampled = (
         native_engine.kernel.take(engine._model, table),

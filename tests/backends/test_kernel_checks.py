@@ -1,5 +1,7 @@
 """The native engine checks all the memory that it reads, in the pass that reads it."""
 
+import subprocess
+import sys
 from itertools import product
 
 import numpy as np
@@ -90,3 +92,21 @@ def test_a_block_whose_memory_was_taken_away_is_noticed(tmp_path):
         plane[4] = 0
     with pytest.raises(DamagedError, match="cache"):
         model.run(TABLE[20:21])
+
+
+def test_a_long_prompt_runs_on_threads_with_small_stacks(tmp_path):
+    models.tiny_model(tmp_path, max_position_embeddings=8192, num_attention_heads=3)
+    code = f"""
+import threading, pathlib, concurrent.futures as futures, numpy as np
+from ringserve.backends.answer import Options
+from ringserve.backends.reference import sequence_table
+from ringserve.backends.registry import backend_for
+backend = backend_for(folder := pathlib.Path({str(tmp_path)!r}))
+pin = backend.pin(folder, {{}})
+layer = backend.load(folder, pin, range(1), blocks=512, device="", settings={{"threads": 2}})
+table = sequence_table([0] * 8192, Options(1), range(512))
+threading.stack_size(128 << 10)
+batch = table, np.empty((len(table), pin.row_bytes), np.uint8)
+futures.ThreadPoolExecutor(1).submit(layer.run, [batch]).result()
+"""
+    assert subprocess.run([sys.executable, "-c", code], check=False).returncode == 0

@@ -1,11 +1,12 @@
 """A silent ring's streams move before its lease ends, within a budget for false alarms."""
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.gateway.silences import EARLY_SPAN_S
-from ringserve.protocol.sessions import Cancel
+from ringserve.protocol.sessions import Cancel, RingReport
 from ringserve.protocol.usage import Delivery
-from tests.gateway.rig import END, SERVING, Rig, begun, load, ring_id
+from tests.gateway.rig import END, IDLE, SERVING, Rig, begun, load, ring_id
 
 BUSY = {"running": 1, "held_rows": 1000}
 
@@ -142,3 +143,29 @@ def test_a_silent_head_is_left_in_time_wherever_the_ticks_fall(running, most_s, 
         rig.call("tick")
         rig.now += 0.25
     assert rig.core.tally.rings_left_early == 1
+
+
+@pytest.mark.parametrize("stays", [True, False], ids=["a host that stays", "the outgoing host"])
+def test_a_draining_stream_moves_to_the_next_placement_only_if_that_goes_on(stays):
+    def report(ring, **figures):
+        rig.reports[ring] = replace(RingReport(ring, rig.now, True, **IDLE | BUSY), **figures)
+
+    rig, [(_, first)] = cell(rings=1)
+    before = load(1, r0=SERVING)
+    moved = replace(before.load, placements={"r0": 1})
+    old, new = first.ring, moved.ring_id("r0")
+    rig.assign(replace(before, load=moved, outgoing={"r0": before.load.plan.rings[0]}))
+    report(new)
+    report(old, handed_over=True)
+    rig.wait(2)
+    for tick in range(2, 16):
+        report(old, handed_over=True, unanswered_s=tick / 4, healthy=tick < 8)
+        if stays and tick > 3:  # An idle head notices later.
+            report(new, unanswered_s=tick / 4, healthy=tick < 8)
+        rig.wait(0.25)
+        assert stays or tick < 6 or rig.opens[-1].ring == new
+    report(new)
+    rig.wait(0.25)
+    report(old, handed_over=True)
+    rig.wait(2)
+    assert [each.ring for each in rig.opens] == ([old] if stays else [old, new])

@@ -483,3 +483,16 @@ def test_nor_a_ring_that_was_retired_before_its_own_move_was_made():
     assert isinstance(world.answer(replacing), op.Done)
     world.run(20)
     assert world.placed() == {(3, "east", "h1"), (3, "east", "h3")}
+
+
+@pytest.mark.parametrize(("host", "waits"), [("h1", True), ("h3", True), ("h2", False)])
+def test_a_drain_outlasts_the_silence_only_of_a_host_that_stays(host, waits):
+    world = with_standbys("")
+    world["h1"].busy = world["g1"].busy = True
+    world.begin(op.Replace("h2", "h7"))
+    world.run(5)
+    assert in_force(world) == (1, "h1 h7 h7 h3")
+    lose(world, host, 4)
+    world[host].up = True
+    world.run(3)
+    assert bool(list(world["h3"].placements("outgoing"))) == waits

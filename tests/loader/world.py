@@ -360,7 +360,8 @@ class World:
             return
         node.said, node.said_at = (sequence,), self.now
         if node.role == "gateway":
-            needed = tuple(node.leaving()) if node.busy else ()
+            outgoing = (ring_id for *_, ring_id in node.placements("outgoing"))
+            needed = (*node.leaving(), *outgoing) if node.busy else ()
             unready = {
                 a.load.generation: "bad tokenizer" * (a.load.plan.model in node.bad_models)
                 for a, *_ in node.rings()
@@ -431,7 +432,7 @@ class World:
             if outgoing.head == node.name:
                 healthy = all(self[host].up for host in outgoing.hosts)
                 report = RingReport(ring_id, 0, healthy, running=int(node.busy), handed_over=True)
-                reports.append(msgspec.structs.replace(report, drained=not node.busy))
+                reports.append(msgspec.structs.replace(report, drained=not node.busy, intact=True))
         return tuple(stages), tuple(reports)
 
     def _ready(self, node, ring_id):

@@ -4,11 +4,17 @@ Found by a model, as tester: `ring`, `pause-in-a-move-replays-streams.py`.
 
 A host that stayed was paused for 4 s, and each stage ran all 15,700 rows of five streams again.
 
-**Cause.** A host closed a draining placement's epoch whenever its lease lapsed, so that a dead head could not keep its blocks. A pause
-takes the new placement's lease too, and says nothing about the old head.
+**Cause.** Three nodes each took the old placement's silence for its end, although the new placement shares the paused host. The
+report named only the first, and the script still failed after that fix, and after the second.
 
-**Fix.** The old placement is given up only once the new one has had a lease for a second without it.
+| Node | Before | Now |
+|---|---|---|
+| Host | Closed the old epoch when its lease lapsed | Does so once the new placement has had a lease for a second without it |
+| Loader | Retired the old placement when any of its hosts was silent | Waits if all the silent hosts stay |
+| Gateway | Replayed the streams on the new placement after half a second, since an idle head notices a pause later | Waits until the new head has reported well for 0.75 s |
 
-**Test.** `test_a_draining_placement_is_given_up_only_once_the_new_one_goes_on_alone`. It replaces a test in which neither placement had a lease.
+**Tests.** `test_a_draining_placement_is_given_up_only_once_the_new_one_goes_on_alone`, which replaces a test in which neither placement
+had a lease, `test_a_drain_outlasts_the_silence_only_of_a_host_that_stays` and
+`test_a_draining_stream_moves_to_the_next_placement_only_if_that_goes_on`.
 
-**Cost.** If the old head goes silent, the new one gets its blocks a second later.
+**Cost.** If the outgoing host goes silent, its streams move 0.75 s later, and the new head gets its blocks a second later.

@@ -32,7 +32,7 @@ Plane = npt.NDArray[np.uint8]
 """One part of every block of a KV cache, such as one layer's, of shape (blocks, bytes)."""
 Numbers = npt.NDArray[np.integer]
 """Of blocks."""
-ByLayer = Generator[bytes | memoryview, None, list[list[Token]]]
+ByLayer = Generator[object, None, list[list[Token]]]
 """A run that can pause between layers. See `Slice`."""
 Parts = Mapping[str, Mapping[str, Sequence[int]]]
 """Each file that nodes read. For a safetensors file, each tensor in use and the layers that need
@@ -228,7 +228,8 @@ class Slice(Protocol):
     Prefill can pause for decode only if the slice has `run_by_layer(batches)`. That is `run` as a
     generator, which yields between two layers and returns the tokens. The stage calls `wait` after
     each layer. At any yield it may run other batches, on other blocks, or drop the generator. The
-    value yielded is the host memory, if any, in which the slice keeps the rows meanwhile.
+    value yielded is all that the run keeps in host memory meanwhile, such as its rows: bytes,
+    arrays and plain values, in any lists and tuples. The stage checks it before the next layer.
 
     The stage's checks read the memory a second time. A slice that sets `checks_memory` needs
     none: its `run` raises `DamagedError` unless all the weights and cache that it read were sound.

@@ -125,7 +125,8 @@ class Placer:
         # Safeguard: a gateway's lease ends
         if request.arrived_at >= self._rings.lease_until:
             return None
-        return holder(self._rings, request) or self._router.choose(now, request)
+        ring = holder(self._rings, request) or self._router.choose(now, request)
+        return None if ring and request.ring and ring.may_share_the_pause_of(request.ring) else ring
 
     def _retry(self, now: float, request: Request) -> None:
         if not self._stays(request) and request.state not in AWAITS_REPLY:

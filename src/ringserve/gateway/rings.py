@@ -27,6 +27,8 @@ if TYPE_CHECKING:
 
 RECOVERY_GAP_S = 10.0
 """A recovery of which nothing has been heard for this long has ended, or stopped."""
+GOES_ON_S = 0.75
+"""By then even an idle head has missed a heartbeat, if one of its hosts is paused."""
 UNMEASURED_ROWS_PER_S = 10_000
 """Ranks a ring that has not timed its stages yet."""
 GAP_SLACK = 1.3
@@ -155,6 +157,8 @@ class RingView:
     healthy: bool = False
     heard_at: float = 0
     broken_at: float = -math.inf
+    doubted_at: float = -math.inf
+    """When its head last reported a heartbeat that was overdue, or no lease."""
     expected: bool = False
     """It is broken, but its head says that it is recovering, or only the link to it has closed."""
     fled: dict[int, int] = field(default_factory=dict)
@@ -213,9 +217,16 @@ class RingView:
     def seconds_for(self, rows: float) -> float:
         return rows / (self.report.rows_per_s or UNMEASURED_ROWS_PER_S)
 
+    def may_share_the_pause_of(self, earlier: "RingView") -> bool:
+        """A ring's placements share most hosts, so this one must first show that it goes on."""
+        is_later = earlier.outgoing and self.id.unplaced == earlier.id.unplaced
+        broken_at = max(earlier.broken_at, self.broken_at, self.doubted_at)
+        return is_later and not earlier.healthy and self.heard_at < broken_at + GOES_ON_S
+
     def hear(self, now: float, report: RingReport) -> None:
         self.report = report
         self.heard_at = now
+        self.doubted_at = now if report.unanswered_s or not report.healthy else self.doubted_at
         self.expected = report.recovering
         self.unreported_rows = 0
         self.unreported_sessions = self.unreported_flex = 0

@@ -77,7 +77,8 @@ static void by_row(const Model *model, const Step *step, int64_t rows, int64_t t
 }
 
 /* Return the damage that it found. */
-static int run_task(const Model *model, const Step *step, Counts counts, int64_t task) {
+static int run_task(const Model *model, const Step *step, Counts counts, int64_t task,
+                    float *scratch) {
     switch (step->operation) {
     case STORE: /* Two rows of a block may share a word, so one task stores them all, in order. */
         for (uint32_t row = 0, count = tasks(model, step, counts); row < counts.rows; row++)
@@ -89,7 +90,8 @@ static int run_task(const Model *model, const Step *step, Counts counts, int64_t
     case ATTEND_LAST: {
         int64_t count = step->operation == ATTEND ? counts.others : counts.lasts;
         const Run *runs = step->operation == ATTEND ? model->others : model->lasts;
-        return attend(model, step, runs[task % count], task / count) ? SOUND : DAMAGED_CACHE;
+        int is_sound = attend(model, step, runs[task % count], task / count, scratch);
+        return is_sound ? SOUND : DAMAGED_CACHE;
     }
     case CHECK:
         return checksum(step->weights, 4 * step->inputs, 0) - *step->sums ? DAMAGED_WEIGHTS : SOUND;
@@ -109,7 +111,7 @@ static double now(void) {
 
 /* Return the seconds that this thread spent in the products of experts. */
 static double run_steps(const Model *model, const Step *step, const Step *last, Counts counts,
-                        Progress *progress) {
+                        Progress *progress, float *scratch) {
     double experts_s = 0;
     for (int64_t first = 0, end; step < last; step++, first = end) {
         double started = step->routed ? now() : 0;
@@ -117,7 +119,7 @@ static double run_steps(const Model *model, const Step *step, const Step *last, 
         for (int64_t task = progress->claimed; task < end;) {
             if (!atomic_compare_exchange_weak(&progress->claimed, &task, task + 1))
                 continue;
-            int damage = run_task(model, step, counts, task - first);
+            int damage = run_task(model, step, counts, task - first, scratch);
             if (damage)
                 progress->damage = damage;
             progress->done++;
@@ -158,19 +160,29 @@ static PyObject *take(PyObject *module, PyObject *arguments) {
                 : PyErr_Format(PyExc_IndexError, "these rows do not fit the model or its cache");
 }
 
+static PyObject *scratch_size(PyObject *module, PyObject *arguments) {
+    Py_buffer model;
+    if (!PyArg_ParseTuple(arguments, "y*", &model))
+        return NULL;
+    int64_t words = scratch_words(model.buf);
+    RELEASE(&model);
+    return PyLong_FromLongLong(words);
+}
+
 static PyObject *work(PyObject *module, PyObject *arguments) {
-    Py_buffer model, steps, progress;
+    Py_buffer model, steps, progress, scratch;
     Counts counts;
-    if (!PyArg_ParseTuple(arguments, "y*y*n(nn)w*", &model, &steps, &counts.rows, &counts.lasts,
-                          &counts.others, &progress))
+    if (!PyArg_ParseTuple(arguments, "y*y*n(nn)w*w*", &model, &steps, &counts.rows, &counts.lasts,
+                          &counts.others, &progress, &scratch))
         return NULL;
     const Step *first = steps.buf;
     double experts_s;
     Py_BEGIN_ALLOW_THREADS
-    experts_s = run_steps(model.buf, first, first + COUNT(steps, Step), counts, progress.buf);
+    experts_s = run_steps(model.buf, first, first + COUNT(steps, Step), counts, progress.buf,
+                          scratch.buf);
     Py_END_ALLOW_THREADS
     long damage = ((Progress *)progress.buf)->damage;
-    RELEASE(&model, &steps, &progress);
+    RELEASE(&model, &steps, &progress, &scratch);
     return Py_BuildValue("ld", damage, experts_s);
 }
 
@@ -213,7 +225,7 @@ static int add_constants(PyObject *module) {
 
 static PyMethodDef methods[] = {METHOD(take),       METHOD(work),      METHOD(sum_parts),
                                 METHOD(narrow_all), METHOD(link_rows), METHOD(links_are_sound),
-                                {0}};
+                                METHOD(scratch_size), {0}};
 static PyModuleDef_Slot slots[] = {{Py_mod_exec, add_constants}, {0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_kernel", NULL, 0, methods, slots};
 

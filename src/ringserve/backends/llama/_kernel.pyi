@@ -16,8 +16,17 @@ FASTEST: int
 def take(model: _Words, table: Table, /) -> tuple[int, int]:
     """Check and copy what `work` needs of a table. Return how many runs of each kind it has."""
 
+def scratch_size(model: _Words, /) -> int:
+    """How many floats each thread's `work` needs of its own."""
+
 def work(
-    model: _Words, steps: _Words, rows: int, runs: tuple[int, int], progress: _Words, /
+    model: _Words,
+    steps: _Words,
+    rows: int,
+    runs: tuple[int, int],
+    progress: _Words,
+    scratch: Array,
+    /,
 ) -> tuple[int, float]:
     """Return the kind of damage that any thread found or 0, and the seconds spent in experts."""
 

@@ -210,16 +210,23 @@ INLINE void attend_any_tile(Queries *queries, int count, int checks) {
 #undef CASE
 }
 
+INLINE int64_t score_stride(int64_t blocks) { return (blocks + TILE_VECTORS) * LANES; }
+
+/* What one thread needs for a tile's scores and operands, and for a sequence's block numbers. That
+ * is over 3 MiB at the longest context, and a thread's stack may be smaller. */
+INLINE int64_t scratch_words(const Model *model) {
+    int64_t blocks = DIVIDE_UP(model->context, LANES);
+    return TILE_QUERIES * (score_stride(blocks) + model->head_size) + blocks;
+}
+
 /* The attention of a run's rows, for the query heads of one key head. In ATTEND_LAST, the last tile
  * checks the cache, and this returns whether it was sound. */
-APART int attend(const Model *model, const Step *step, Run run, int64_t key_head) {
+APART int attend(const Model *model, const Step *step, Run run, int64_t key_head, float *scores) {
     int64_t size = model->head_size, group = model->heads / model->key_heads;
     int64_t blocks = model->positions[run.first] / LANES + 1;
-    int64_t stride = (blocks + TILE_VECTORS) * LANES, total = (run.end - run.first) * group;
-    /* 3 MiB of stack at the longest context that config.py allows. */
-    _Alignas(64) float scores[TILE_QUERIES * stride];
-    Operand operands[TILE_QUERIES * size];
-    uint32_t chain[blocks];
+    int64_t stride = score_stride(blocks), total = (run.end - run.first) * group;
+    Operand *operands = (Operand *)scores + TILE_QUERIES * stride;
+    uint32_t *chain = (uint32_t *)operands + TILE_QUERIES * size;
     Queries queries = {model, step, chain, key_head, blocks, operands, scores, .stride = stride};
     uint32_t block = model->slots[run.first] / LANES;
     for (; blocks--; block = model->parents[block]) {

@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import numpy.typing as npt
 
+from ringserve.backends.checked import Constants
 from ringserve.backends.interface import DAMAGED_CACHE, DAMAGED_WEIGHTS, DamagedError, Floats
 from ringserve.backends.llama.config import Config, Experts
 from ringserve.backends.llama.engine import ALL_LAYERS, Cache, Head, Weights, sums_of
@@ -62,7 +63,6 @@ class NativeEngine:
         threads: int,
     ) -> None:
         self._config = config
-        self._helpers = threads - 1
         self._pool = ThreadPoolExecutor(threads)
         # The kernel knows arrays by their addresses, so they must live as long as the engine.
         self._held: list[Tensor] = []
@@ -101,17 +101,15 @@ class NativeEngine:
             ],
             np.int64,
         )
-        self._layers = [
+        size = kernel.scratch_size(self._model)
+        self._scratch = [aligned_empty((size,), np.float32) for _ in range(threads)]
+        parts = [
             self._layer(*each) for each in zip(layers, cache.entries, cache.entry_sums, strict=True)
         ]
-        if head:
-            self._head = np.array(
-                [
-                    self._step(Operation.NORM, self._x, self._normed, head["norm"]),
-                    *self._product(Operation.PRODUCT, self._normed, self._logits, head, "output"),
-                    *self._checks(head),
-                ]
-            )
+        self._steps = np.concatenate([*parts, self._head(head)] if head else parts)
+        self._starts = [0, *itertools.accumulate(map(len, parts))]
+        """Of each layer's steps, and then of the head's."""
+        self._constants = Constants(self._model, self._steps, self._starts)
 
     @staticmethod
     def describe() -> str:
@@ -141,23 +139,37 @@ class NativeEngine:
         return _with_sums({"norm": _floats(head.norm), "output": _pack(config, head.output)})
 
     def forward(self, table: Table, x: Floats, layers: slice = ALL_LAYERS) -> Floats:
-        self._run(np.concatenate(self._layers[layers]), x, kernel.take(self._model, table))
+        self._constants.check()  # They hold addresses, so they are checked before use too.
+        first, end, _ = layers.indices(len(self._starts) - 1)
+        steps = self._steps[self._starts[first] : self._starts[end]]
+        self._run(steps, x, kernel.take(self._model, table))
         return self._x[: len(x)]
 
     def logits(self, x: Floats) -> Floats:
-        self._run(self._head, x)
+        self._run(self._steps[self._starts[-1] :], x)
         return self._logits[: len(x), : self._config.vocab_size]
 
     def _run(self, steps: Steps, x: Floats, runs: tuple[int, int] = (0, 0)) -> None:
         self._x[: len(x)] = x
         # A helper that wakes after the work is done reads these counters, and nothing else changes.
         progress = np.zeros(32, np.int64)
-        for _ in range(self._helpers):
-            self._pool.submit(kernel.work, self._model, steps, len(x), runs, progress)
-        damage, self.experts_s = kernel.work(self._model, steps, len(x), runs, progress)
+        work = functools.partial(kernel.work, self._model, steps, len(x), runs, progress)
+        for scratch in self._scratch[1:]:
+            self._pool.submit(work, scratch)
+        damage, self.experts_s = work(self._scratch[0])
         if damage:
             in_weights = damage == kernel.DAMAGED_WEIGHTS
             raise DamagedError(DAMAGED_WEIGHTS if in_weights else DAMAGED_CACHE)
+        self._constants.check()
+
+    def _head(self, head: Weights) -> Steps:
+        return np.array(
+            [
+                self._step(Operation.NORM, self._x, self._normed, head["norm"]),
+                *self._product(Operation.PRODUCT, self._normed, self._logits, head, "output"),
+                *self._checks(head),
+            ]
+        )
 
     def _layer(self, layer: Weights, cache: Floats, sums: Tensor) -> Steps:
         x, normed, qkv, mixed = self._x, self._normed, self._qkv, self._mixed

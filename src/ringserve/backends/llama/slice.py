@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
+from ringserve.backends.checked import DAMAGED_STATE, Constants
 from ringserve.backends.interface import (
     DAMAGED_WEIGHTS,
     Array,
@@ -44,9 +45,9 @@ class LlamaSlice:
         head = part_of(weights, "head")
         self._sampler = Sampler(Vocabulary(checkpoint), self._cache) if head else None
         parts = [part_of(weights, str(layer)) for layer in layers]
-        self._engine = engine_class()(
-            config, parts, head, self._cache, rotary_table(config), threads
-        )
+        rotary = rotary_table(config)
+        self._rotary: Weights = {"rows": rotary, "sums": sums_of(rotary)}
+        self._engine = engine_class()(config, parts, head, self._cache, rotary, threads)
         self.checks_memory = self._engine.stored is None
         if not self.checks_memory:
             self.word_rows = _word_rows(self._cache, cache)
@@ -66,8 +67,9 @@ class LlamaSlice:
         """Other runs may come between two groups of layers, so its state is all in this frame."""
         # Joined batches share one pass over the weights, which is most of a small batch's cost.
         table = joined(table for table, _ in batches)
+        own_table = Constants(table)
         if self._embedding:
-            x = self._embed(table)
+            x = _checked(self._embedding, table["token"], DAMAGED_WEIGHTS).astype(np.float32)
         else:
             x = np.concatenate([rows.view(np.float32) for _, rows in batches])
         tokens: list[Token] = []
@@ -81,7 +83,7 @@ class LlamaSlice:
             for layers in groups:
                 if layers is not ALL_LAYERS and (part.start or layers.start):
                     started -= clock.now()
-                    yield x.data
+                    yield x, table, tokens, attachments
                     started += clock.now()
                 entered, ran_s = clock.now(), self._processor_s()
                 x[part] = self._engine.forward(table[part], x[part], layers)
@@ -94,6 +96,8 @@ class LlamaSlice:
                     self._attach(attachments)
                 tokens += self._sampler.sample(table[chosen], self.logits(x[chosen]))
             self._cache.check_links(table[part])
+        _checked(self._rotary, table["position"], DAMAGED_STATE)
+        own_table.check()
         if self._sampler:
             self._sampler.end_step()
         self._stored, self.stopped_s = stored, stopped_s
@@ -114,12 +118,6 @@ class LlamaSlice:
 
     def _processor_s(self) -> float:
         return time.clock_gettime(self._engine.processor_clock)
-
-    def _embed(self, table: Table) -> Floats:
-        rows: Array = self._embedding["rows"][table["token"]]
-        if sums_of(rows).tobytes() != self._embedding["sums"][table["token"]].tobytes():
-            raise DamagedError(DAMAGED_WEIGHTS)
-        return rows.astype(np.float32)
 
     def _holds_last_run(self) -> bool:
         tables, passes = zip(*self._stored, strict=True)
@@ -142,6 +140,14 @@ class LlamaSlice:
 def part_of(weights: Mapping[str, Array], part: str) -> Weights:
     prefix = f"{part}/"
     return {name.removeprefix(prefix): weights[name] for name in weights if name.startswith(prefix)}
+
+
+def _checked(summed: Weights, indexes: Array, damage: str) -> Array:
+    """Some rows of a table that has a checksum for each."""
+    rows: Array = summed["rows"][indexes]
+    if sums_of(rows).tobytes() != summed["sums"][indexes].tobytes():
+        raise DamagedError(damage)
+    return rows
 
 
 def _passes(table: Table) -> Iterator[slice]:

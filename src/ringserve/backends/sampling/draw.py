@@ -12,6 +12,7 @@ from itertools import accumulate
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from ringserve.backends.checked import Constants
 from ringserve.backends.interface import Floats
 
 LEVELS_PER_UNIT = 256
@@ -22,6 +23,7 @@ GREEDY_BELOW = 1e-5
 _STEP = round(math.exp(-1 / LEVELS_PER_UNIT) * 2**40)
 _EXACT = accumulate(range(1, LEVELS), lambda weight, _: weight * _STEP >> 40, initial=1 << 80)
 _WEIGHTS = np.array([weight >> 42 for weight in _EXACT], np.int64)
+CONSTANTS = Constants(_WEIGHTS)
 
 
 def log_total(logits: Floats) -> float:

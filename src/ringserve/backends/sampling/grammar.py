@@ -22,7 +22,8 @@ from weakref import WeakSet
 import numpy as np
 import numpy.typing as npt
 
-from ringserve.backends.interface import PromptError
+from ringserve.backends.checked import Texts
+from ringserve.backends.interface import DamagedError, PromptError
 from ringserve.backends.prompts import TOO_COSTLY, on_schema
 from ringserve.backends.sampling import matcher
 from ringserve.backends.sampling.matcher import GrammarError
@@ -127,7 +128,7 @@ class Masks:
 class Grammars:
     """The compiled grammars of one stage."""
 
-    def __init__(self, texts: list[bytes]) -> None:
+    def __init__(self, texts: Texts) -> None:
         self._origin = Origin(matcher.take_tokens, texts)
         self._quick_lanes = ThreadPoolExecutor(QUICK_LANES, "grammar")
         self._costly_lanes = ThreadPoolExecutor(COSTLY_LANES, "grammar")
@@ -184,6 +185,8 @@ class Grammars:
             # It was stopped, but its session is only slow to come round. This time it runs on.
             self._submit(self._costly_lanes, COMPILING, grammar)
             return None
+        except DamagedError:
+            raise
         except Exception as error:
             self._forget(grammar)
             if not isinstance(error, EndedError):

@@ -5,6 +5,7 @@
   hit, a rewind or a failover gives the same answer.
 - Logits that cannot be a model's end the answer with an error, never with a token.
 - What goes wrong for one session fails that session, and never the stage.
+- Its tables, and each session's state between two tokens, have checksums.
 
 The options apply in vLLM's order: the grammar, `logit_bias`, the penalties, the temperature,
 `min_p`, `top_k` and `top_p`. Log probabilities are the model's own, from before all of these.
@@ -20,13 +21,15 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 from msgspec import Raw, Struct, json, msgpack
+from msgspec.structs import replace
 
 from ringserve.backends.answer import NO_TOKEN, Finish
 from ringserve.backends.attachments import MAX_SAMPLER_BYTES, samplers
+from ringserve.backends.checked import Constants, Texts, check, checksum
 from ringserve.backends.features import CALL_TAGS, MARKERS, SILENT_MARKER, Logprob, Sampling
 from ringserve.backends.interface import Floats, PromptError, Token
 from ringserve.backends.sampling import grammar
-from ringserve.backends.sampling.draw import GREEDY_BELOW, exact_log, log_total, pick
+from ringserve.backends.sampling.draw import CONSTANTS, GREEDY_BELOW, exact_log, log_total, pick
 from ringserve.backends.sampling.matcher import GrammarError
 from ringserve.backends.sampling.thinking import Thought
 from ringserve.backends.text.vocabulary import Vocabulary
@@ -76,7 +79,7 @@ class _Session:
         order: _Order,
         history: list[int],
         masks: grammar.Masks | None,
-        texts: list[bytes],
+        texts: Texts,
         silent: list[int],
         call_tags: list[int],
     ) -> None:
@@ -103,6 +106,20 @@ class _Session:
         self._biased = np.array(list(sampling.logit_bias), np.intp)
         self._bias = np.array(list(sampling.logit_bias.values()), np.float32)
         self._log_min_p = exact_log(sampling.min_p)
+        self.checksum = 0
+        """Of `state`, as its last token left it."""
+
+    @property
+    def state(self) -> object:
+        """All that its next token depends on. The grammar is in the masks' process."""
+        sampling = self.sampling
+        is_penalised = sampling.frequency_penalty or sampling.presence_penalty
+        return (
+            (replace(sampling, grammar=""), self._prompt_tokens, self._min_tokens, self._log_min_p),
+            (self._call_tags, self._silent, self._biased, self._bias),
+            (self._seen, is_penalised and self._counts, self._text),
+            self._thought and self._thought.state,
+        )
 
     def _spell(self, token: int) -> None:
         self._text += CALL_TAGS[0].encode() if token == self._call_tags[0] else self._texts[token]
@@ -179,19 +196,21 @@ class Sampler:
     def __init__(self, vocabulary: Vocabulary, cache: Cache) -> None:
         self._cache = cache
         self._end_tokens = vocabulary.end_tokens
-        self._texts = vocabulary.texts()
+        texts = vocabulary.texts()
         self._names = {token: added.content for token, added in vocabulary.added.items()}
         self._silent = [
             token
             for token in vocabulary.silent_tokens
             if self._names[token] == SILENT_MARKER and token < vocabulary.size
         ]
-        self._spelled = self._texts.copy()
+        spelled = texts.copy()
         for token, name in self._names.items():
             if name in MARKERS and token < vocabulary.size and token not in self._end_tokens:
-                self._spelled[token] = name.encode()
-        ids = {self._spelled[token]: token for token in self._names if token < vocabulary.size}
+                spelled[token] = name.encode()
+        ids = {spelled[token]: token for token in self._names if token < vocabulary.size}
         self._call_tags = [ids[tag] for tag in map(str.encode, CALL_TAGS) if tag in ids]
+        self._texts, self._spelled = Texts(texts), Texts(spelled)
+        self._constants = Constants(self._end_tokens, self._names, self._silent, self._call_tags)
         self._grammars = grammar.Grammars(self._spelled)
         self._orders: dict[int, _Order] = {}
         """By session, for the step that is about to run."""
@@ -213,7 +232,10 @@ class Sampler:
     def sample(self, table: Table, logits: Floats) -> list[Token]:
         """Return a token for each row. This overwrites the logits."""
         entries = map(_Row._make, table[list(_Row._fields)].tolist())
-        return list(map(self._token, entries, logits))
+        tokens = list(map(self._token, entries, logits))
+        self._constants.check()
+        CONSTANTS.check()
+        return tokens
 
     def _token(self, row: _Row, logits: Floats) -> Token:
         # The head's probes hold no seat, so theirs may be that of a running session.
@@ -236,6 +258,7 @@ class Sampler:
             elif session is None or (session.id, session.position) != (row.session, row.position):
                 return _failure("the last stage was not given the request's sampling options")
             else:
+                check(session.state, session.checksum)
                 session.take(row.token)
             token, ends = self._pick(row, logits.copy(), session)
         except grammar.MasksLostError:
@@ -251,6 +274,7 @@ class Sampler:
         if sampling.logprobs is not None:
             text = msgpack.encode((text, self._logprobs(logits, token, sampling.logprobs, texts)))
         if not (ends or stops):
+            session.checksum = checksum(session.state)
             self._seats[row.seat] = session
         return token, text, int(Finish.STOP_STRING) if stops and not ends else ends
 
@@ -287,9 +311,7 @@ class Sampler:
         token = pick(logits, row.temperature, row.top_p, row.seed, row.position)
         return token, may_end and token in self._end_tokens
 
-    def _logprobs(
-        self, logits: Floats, chosen: int, count: int, texts: list[bytes]
-    ) -> list[Logprob]:
+    def _logprobs(self, logits: Floats, chosen: int, count: int, texts: Texts) -> list[Logprob]:
         """The chosen token's, and then the likeliest ones'. Of equals, the lowest id is first."""
         likeliest = []
         if count := min(count, len(logits)):

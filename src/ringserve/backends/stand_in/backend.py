@@ -100,7 +100,7 @@ class StandInSlice:
         results: list[_Result] = []
         for layer in range(layers):
             if layer:
-                yield b""
+                yield results
             while len(results) * layers < len(batches) * (layer + 1):
                 results.append(self._compute(*batches[len(results)]))
             self.owed_layers, self._attention_s = 1, attention_s

@@ -8,14 +8,16 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from ringserve.backends import memo
+from ringserve.backends.checked import Texts
 from ringserve.backends.features import Features
 from ringserve.backends.interface import Token
 from ringserve.backends.prompts import check_unicode, checked_ids
 from ringserve.rows import MAY_END, SAMPLE, Rows, Table, TokenIds
 
 _PIECES = re.compile(r"\s?\S{1,16}|\s")
-_SYLLABLES = [("bdfghjklmnprstvz"[k >> 2] + "aeio"[k & 3]).encode() for k in range(64)]
-_OPENINGS = [b" " + first + second for second in _SYLLABLES for first in _SYLLABLES]
+_SPELLINGS = [("bdfghjklmnprstvz"[k >> 2] + "aeio"[k & 3]).encode() for k in range(64)]
+_SYLLABLES = Texts(_SPELLINGS)
+_OPENINGS = Texts([b" " + first + second for second in _SPELLINGS for first in _SPELLINGS])
 
 
 class StandInTokenizer:

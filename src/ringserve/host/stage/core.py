@@ -222,13 +222,14 @@ class StageCore:
     async def _advance(self, work: Work, started: float, slowdown: float) -> None:
         if work.tokens is not None:
             return  # Only its lease was lacking.
-        work.held = next(work.layers, b"")
+        work.advance()
         await self._io.wait_for_device(started, work.rows, slowdown)
         work.layer_s = self._io.now() - started
         work.seconds += work.layer_s
 
     def _done(self, work: Work, late_s: float = 0) -> Done:
         assert work.tokens is not None
+        work.check()
         # Sampling and checks depend on the requests, and so say nothing of the device's speed.
         aside_s = getattr(self._layers, "sampling_s", 0) + work.checking_s
         stopped_s = getattr(self._layers, "stopped_s", 0)
@@ -285,7 +286,7 @@ class StageCore:
     # Any step
 
     def _begun(self, step: Run, by_layer: bool) -> Work:
-        work = Work(step, self._blocks.seals)
+        work = Work(step, self._blocks, self._checks_bytes and not self._holds_last_run)
         work.layers = self._compute(work, by_layer)
         return work
 
@@ -316,18 +317,17 @@ class StageCore:
             self._epochs[step.ring.placement] = step.epoch
             self._paused.pop(step.ring.placement, None)
 
-    def _compute(self, work: Work, by_layer: bool) -> Generator[bytes | memoryview, None, None]:
+    def _compute(self, work: Work, by_layer: bool) -> Generator[object, None, None]:
         io, step = self._io, work.step
         blocks, with_bytes = self._blocks, self._checks_bytes
         batches, tables, attachments = [], [], []
         for buffer, count, attached in step.batches:
             table, rows = io.batch(buffer, count)
             attachment = io.attachment(buffer, count, attached) if attached else b""
-            if not sums.table_is_sound(table, attachment):
-                raise DamagedError(DAMAGED_BATCH)
             batches.append((table, rows))
             tables.append(table)
             attachments.append(attachment)
+        _check_tables(tables, attachments)
         whole = joined(tables)
         touched = Touched.by(whole)
         earlier_rows = blocks.copy(touched.continued, touched.earlier_rows, self._word_rows)
@@ -339,6 +339,7 @@ class StageCore:
         work.tables, work.written = tables, touched.written
         tokens = yield from self._run_layers(batches, step.is_first, by_layer)
         blocks.note(touched.written, with_bytes)
+        _check_tables(tables, attachments)
         if not with_bytes:
             blocks.note(touched.filled)  # Whoever verifies a kept block has no slice to ask.
         for table in tables:
@@ -383,3 +384,8 @@ class StageCore:
         self._blocks.check(read, self._checks_bytes)
         if self._checks_bytes:
             self._check_weights()
+
+
+def _check_tables(tables: list[Table], attachments: list[bytes]) -> None:
+    if not all(map(sums.table_is_sound, tables, attachments)):
+        raise DamagedError(DAMAGED_BATCH)

@@ -61,7 +61,7 @@ def advance(review: Review) -> None:
             else:
                 review.deadlines("failover", ring.id).keep_only()
             if ring.outgoing and (
-                _moves_on(review, live, ring) or _has_drained(review, ring.outgoing)
+                _moves_on(review, live, ring) or _has_drained(review, ring, ring.outgoing)
             ):
                 review.journal.retire_placements(ring.id, ring.ring.stage_hosts)
         stranded = {ring.id for ring in rings if not ring.move and review.missed_hosts(ring)}
@@ -327,10 +327,11 @@ def _moves_on(review: Review, live: LiveLoad, ring: LiveRing) -> bool:
     return ring.move is not None
 
 
-def _has_drained(review: Review, outgoing: LiveRing) -> bool:
-    report = review.fleet.report(outgoing)
-    paused = report and report.intact and not review.fleet.silent(outgoing.hosts)
-    is_broken = not (report and (report.healthy or paused))
+def _has_drained(review: Review, ring: LiveRing, outgoing: LiveRing) -> bool:
+    report, silent = review.fleet.report(outgoing), review.fleet.silent(outgoing.hosts)
+    # While a host that stays is silent, the new placement could not take the answers either.
+    paused = set(silent) <= set(ring.hosts) if silent else report and report.intact
+    is_broken = not (paused or (report and report.healthy))
     is_late = review.deadlines("health", outgoing.id).passed("broken", BROKEN_S, holds=is_broken)
     return is_late if is_broken else drains.is_over(review, outgoing)
 
