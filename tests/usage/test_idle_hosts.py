@@ -70,3 +70,13 @@ def test_a_ring_given_under_a_fast_clock_hides_no_gap_once_the_clock_is_right(ot
     books.checkpoint(10)
     assert books.gaps() == "host h6 did not report"
     assert books.only_gap().since == NOW + 20
+
+
+def test_a_host_is_awaited_if_the_commit_that_took_it_from_its_ring_was_lost(books):
+    books.checkpoint(10)
+    busy = books.journal[books.runs["h6"]]
+    books.leave("h6")
+    books.journal[busy.number] = busy
+    books.silent.add("h6")
+    books.checkpoint(10)
+    assert books.gaps() == "host h6 did not report"

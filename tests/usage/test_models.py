@@ -3,6 +3,7 @@
 import csv
 import io
 
+import pytest
 from msgspec.structs import replace
 
 from ringserve.proof.plans import ring
@@ -88,3 +89,23 @@ def test_the_command_adds_a_column_and_moves_none_but_complete(cluster):
     assert line[-2:] == ["m", "true"]
     header, line = rows("--by", "tenant,model", "--model", "m")
     assert (header[:3], line[1], line[-1]) == (["tenant", "model", "rows"], "m", "true")
+
+
+@pytest.mark.parametrize("first_word", ["the journal's", "a host's"])
+def test_a_load_whose_commit_was_lost_names_no_later_generation(books, first_word):
+    books.generations[2] = "cheap", books.now
+    books.share()
+    books.generations[2] = "dear", books.now
+    if first_word == "a host's":
+        books.report("h6", rings=((ring_id("solo", 2), RINGS["solo"]),), models=((2, "dear"),))
+    books.share()
+    books.deliver(replace(ended(1, "completed"), generation=2))
+    books.checkpoint(1)
+    assert [line["model"] for line in books.ask("model")[0]] == ["dear"]
+
+
+def test_a_generation_that_a_host_has_had_keeps_its_name(books):
+    books.answer(1)
+    books.generations[1] = "other", books.now
+    books.checkpoint(1)
+    assert [line["model"] for line in books.ask("model")[0]] == ["m"]

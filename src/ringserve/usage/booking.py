@@ -202,13 +202,13 @@ class Booking:
         # Safeguard: nothing is booked into a closed period
         earliest = max(earliest, self._head.closed)
         dating = earliest, now
+        if entry.models:
+            put_generations(self._db, self._head, [(*each, 0) for each in entry.models])
         for ring_id, ring in entry.rings:
             put_ring(self._db, ring_id, ring)
         for number, name, since in entry.gateways if arrival.role == "agent" else ():
             gateway = self._account(Arrival("gateway", name, now, arrival.report), number)
             gateway.run = replace(gateway.run, since=min(gateway.run.since, since, now))
-        if entry.models:
-            put_generations(self._db, self._head, [(*each, 0) for each in entry.models])
         if is_old or not all(part.has_outcomes for part in entry.parts):
             self._older.take(entry, lambda began: max(_possible(began, now), earliest))
         self._deliveries += entry.deliveries

@@ -56,8 +56,9 @@ class Ledger:
                 if self._follow(account, run, closed):
                     changed.append(account)
             write_accounts(db, changed)
-            known = {number for (number,) in db.execute("SELECT generation FROM usage_generations")}
-            new = [(n, *facts) for n, facts in journaled.generations.items() if n not in known]
+            known = dict(db.execute("SELECT generation, model FROM usage_generations"))
+            named = ((number, *facts) for number, facts in journaled.generations.items())
+            new = [each for each in named if known.get(each[0]) != each[1].encode()]
             tables.put_generations(db, head, new)
             # Accepting a clock's gap may have opened time again, and that must have the names.
             db.execute("UPDATE usage_generations SET since = ? WHERE since > ?", [head.closed] * 2)

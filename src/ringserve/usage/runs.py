@@ -59,8 +59,12 @@ class Account(msgspec.Struct, array_like=True):
             self.sealed = closed
 
     def follow(self, journaled: Run) -> bool:
-        """Take the journal's copy. Return whether it had news."""
-        newer = journaled if journaled.revised_at >= self.run.revised_at else self.run
+        """Take the journal's copy. Return whether it had news.
+
+        The ledger hears of a change before it is saved. If that commit is lost, the journal wins.
+        """
+        is_same = journaled.idle_since == self.run.idle_since
+        newer = self.run if is_same and journaled.revised_at < self.run.revised_at else journaled
         run = replace(newer, since=min(self.run.since, journaled.since))
         if run == self.run:
             return False

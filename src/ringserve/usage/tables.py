@@ -220,9 +220,14 @@ def put_ring(db: Database, ring_id: RingId, ring: Ring) -> None:
 
 
 def put_generations(db: Database, head: Head, rows: Iterable[tuple[int, str, float]]) -> None:
-    """Insert each new generation's number, model name, and time of saving or 0."""
+    """Insert each new generation's number, model name, and time of saving or 0.
+
+    A load whose commit was lost frees its number, so a name is fixed only once a host has the load.
+    """
     since = head.closed if head.closed > head.upgraded else 0  # Older exports name no model.
     db.execute_many(
-        "INSERT INTO usage_generations VALUES (?, ?, ?, ?) ON CONFLICT (generation) DO NOTHING",
+        "INSERT INTO usage_generations AS g VALUES (?, ?, ?, ?) ON CONFLICT (generation) "
+        "DO UPDATE SET model = excluded.model WHERE g.model != excluded.model "
+        "AND NOT EXISTS (SELECT 1 FROM usage_rings WHERE generation = g.generation)",
         [(number, model.encode(), since, saved_at) for number, model, saved_at in rows],
     )
