@@ -3,11 +3,13 @@
 The ledger is kept in the log. At random, its cache is emptied or put back, or a report is
 asked for. One that calls itself complete must have exactly the rows that have run and the tokens
 that were sent. A period that was complete once must read the same ever after, unless the log was
-lost and its backup had not closed that period. Then it must list that loss.
+lost and its backup had not closed that period. Then it must list that loss. After each booking,
+`periods` judges a random report of a copy of the ledger.
 """
 
 import shutil
 from collections import Counter
+from contextlib import closing
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -30,12 +32,13 @@ from ringserve.proof.simulator.gateway import Gateway
 from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.proof.simulator.loader import Loader
 from ringserve.proof.simulator.lone import Task
+from ringserve.proof.simulator.periods import Periods, Report, key_of
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.store import Store
 from ringserve.proof.simulator.world import EPOCH_S, Process
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.handshake import Hello
-from ringserve.protocol.usage import NEVER, Delivery, Gap, Grouping, Line, Query, Sending
+from ringserve.protocol.usage import NEVER, Delivery, Grouping, Line, Query, Sending
 from ringserve.rows import Table
 from ringserve.usage.booking import Arrival
 from ringserve.usage.gaps import LOST
@@ -55,7 +58,6 @@ LOSS_CHANCE = 0.02
 SAVE_CHANCE = 0.3
 ACCEPT_CHANCE = 0.1
 SEGMENT_BYTES = 4096
-Report = tuple[list[Line], list[Gap]]
 GROUPINGS: tuple[tuple[Grouping, ...], ...] = (("stage",), ("day", "tenant"), ("request",))
 
 
@@ -112,6 +114,7 @@ class Books:
         self._random = Random(self._world.random.random())
         self._scratch = TemporaryDirectory(prefix="ringserve-books-", dir="/dev/shm")
         self._db = InMemory()
+        self._periods = Periods(self._world)
         Process(self._world, "ledger").every(TICK_S, self._tick)
         self.store.on_loss.append(self._lost)
         self.site.usage.add = self._deliver
@@ -178,8 +181,10 @@ class Books:
         if isinstance(order, Text):
             run.streams.count(order.client, order.tokens)
             self._sent[sending] = replace(self._sent[sending], completion_tokens=order.tokens)
+            self._periods.sent(run.name, self._sent[sending])
             return
         self._sent[sending] = order.delivery
+        self._periods.sent(run.name, order.delivery)
         run.streams.put(order.client, order.delivery)
         if order.is_last:
             self._deliver(node, order.delivery)
@@ -195,6 +200,7 @@ class Books:
             self._workers.add(run.number)
             run.records[label] = reader.path, Record(reopened(reader.mapping.fileno()))
         run.records[label][1].add(table)
+        self._periods.ran(run.name, label.ring.generation, table)
 
     def _follow(self, agent: Agent) -> _Run:
         run = self._runs[agent]
@@ -255,6 +261,7 @@ class Books:
         if loader and core and core.runs_known_at:
             linked = [node for node in awake if self._is_heard(node, loader, core)]
             self._now = core.unix_time(loader.clock)
+            self._periods.note_clock(self._now)
         for node in linked:
             self._runs[node].ahead_s = self._now - node.clock
         for node in awake:
@@ -265,8 +272,13 @@ class Books:
             self._share(core)
             for node in linked:
                 self._report(self._runs[node])
-            if ask and self._could_commit(loader, core):
-                self._ask(core, {node.machine for node in linked} >= self._machines)
+            if self._could_commit(loader, core):
+                # A report closes its period, and only some may, or no late log would be read.
+                with closing(InMemory(self._db.image())) as copy:
+                    search = partial(self._search, db=copy)
+                    self._periods.probe(self._now, sorted(core.state.live), search)
+                if ask:
+                    self._ask(core, {node.machine for node in linked} >= self._machines)
             is_due = self._exports or self._history.has_promise()
             if self._saving_for is not core and (is_due or self._random.random() < SAVE_CHANCE):
                 self._saving_for = core
@@ -315,8 +327,8 @@ class Books:
             (booked,) = ledger.book([Arrival(run.role, run.name, self._now, scribe.report())])
             scribe.take(booked)
 
-    def _search(self, query: Query) -> Report:
-        search = Search(self._db, query, Collected(self._now))
+    def _search(self, query: Query, db: InMemory | None = None) -> Report:
+        search = Search(db or self._db, query, Collected(self._now))
         return [line for lines in search.steps() for line in lines], search.answer().gaps
 
     def _ask(self, core: Core, are_all_back: bool) -> None:
@@ -389,9 +401,8 @@ class Books:
         uses = Counter(line["id"] for line in lines)
         seen = set()
         for line in lines:
-            name, generation = str(line["id"]), int(line["generation"])
+            name, (request, generation) = str(line["id"]), key_of(line)
             completion = parse_completion_id(name)
-            request = completion.request if completion else bytes.fromhex(name)
             world.require((request, generation) not in seen, f"usage has two lines like {line}")
             seen.add((request, generation))
             if completion:
