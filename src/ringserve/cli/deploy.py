@@ -1,7 +1,11 @@
 """`ringserve deploy`: install a cluster on many machines, under systemd."""
 
 import argparse
+import os
 import shlex
+import signal
+import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
@@ -69,8 +73,11 @@ def run(args: argparse.Namespace) -> None:
         except msgspec.DecodeError as error:
             raise RingserveError(f"{args.file} is not from an installer: {error}") from None
         system = install.Files(args.root) if args.root else install.Systemd(Path("/"))
+        # A broken ssh must not leave a machine with half of one release and half of another.
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)
         for line in install.install(machine, system, args.only):
-            print(f"{machine.name}: {line}", flush=True)
+            with suppress(OSError):
+                os.write(sys.stdout.fileno(), f"{machine.name}: {line}\n".encode())
 
 
 def _machines(args: argparse.Namespace) -> inventory.Inventory:

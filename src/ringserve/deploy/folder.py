@@ -21,6 +21,8 @@ from ringserve.protocol.cluster import SETTINGS_FILE, Cluster, Settings
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import make_folder, write_durably
 
+FOR_PIP = "python3-venv", "python3-dev", "gcc", "libc6-dev"
+"""pip compiles pyaegis, which is published only as source."""
 PACKAGES = {"store": ["etcd-server"], "balancer": ["haproxy", "procps"]}
 
 
@@ -116,7 +118,7 @@ def _installer(inventory: Inventory, cluster: Cluster, name: str) -> bytes:
     return shipped(
         "installer.sh",
         name=name,
-        packages=" ".join(["python3-venv", *packages]),
+        packages=" ".join([*FOR_PIP, *packages]),
         release=machine.release,
         requirement=shlex.quote(contents.requirement(inventory)),
         payload="\n".join(

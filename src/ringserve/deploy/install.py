@@ -4,7 +4,7 @@
   checks them all before it changes any. It never touches a node's data.
 - A service restarts only if something has changed that it would not read again by itself.
 - `deployed.json` records both. A service is recorded once it runs, so the next run finishes one
-  that was cut short.
+  that was cut short. A file is recorded before it is written, so any run can follow such a one.
 """
 
 import pwd
@@ -46,6 +46,8 @@ class Record(msgspec.Struct):
     files: dict[str, str] = {}
     """The SHA-256 of each."""
     services: dict[str, Service] = {}
+    replaced: dict[str, str] = {}
+    """While a file is being written, the SHA-256 of what it had before."""
 
 
 class Files:
@@ -56,6 +58,9 @@ class Files:
 
     def at(self, path: Path | str) -> Path:
         return self.root / Path(path).relative_to("/")
+
+    def has_release(self, release: str) -> bool:
+        return True
 
     def give(self, path: Path, user: str) -> None:
         pass
@@ -69,6 +74,9 @@ class Files:
 
 class Systemd(Files):
     """This machine itself."""
+
+    def has_release(self, release: str) -> bool:
+        return (self.at(release) / "complete").exists()
 
     def give(self, path: Path, user: str) -> None:
         shutil.chown(path, user, pwd.getpwnam(user).pw_gid)
@@ -115,6 +123,10 @@ class Systemd(Files):
 def install(machine: Machine, system: Files, only: str = "") -> Iterator[str]:
     """Yield a line for the operator about each step. With `only`, other roles' units stay."""
     record = _checked_record(machine, system)
+    if not system.has_release(machine.release):
+        raise RingserveError(
+            f"{machine.release} is not installed, so nothing was changed; run the whole installer"
+        )
     services = {unit: wanted for unit, wanted in machine.services.items() if only in unit}
     held = {str(UNITS / unit) for unit in machine.services.keys() - services.keys()}
 
@@ -134,13 +146,18 @@ def install(machine: Machine, system: Files, only: str = "") -> Iterator[str]:
     for path, file in machine.files.items():
         if path in held:
             continue
-        if _put(system, path, file):
-            yield f"wrote {path}"
+        with suppress(FileNotFoundError):
+            record.replaced[path] = sha256(system.at(path).read_bytes()).hexdigest()
         record.files[path] = sha256(file.data).hexdigest()
         save()
+        has_changed = _put(system, path, file)
+        record.replaced.pop(path, None)
+        if has_changed:
+            yield f"wrote {path}"
     for path in sorted(record.files.keys() - machine.files.keys()):
         system.at(path).unlink(missing_ok=True)
         del record.files[path]
+        record.replaced.pop(path, None)
         yield f"deleted {path}"
     save()
     _link(system.at(PROGRAMS / "current"), machine.release)
@@ -189,7 +206,8 @@ def _checked_record(machine: Machine, system: Files) -> Record:
     for path in sorted({*machine.files, *record.files}):
         with suppress(FileNotFoundError):
             found, wanted = system.at(path).read_bytes(), machine.files.get(path)
-            is_ours = sha256(found).hexdigest() == record.files.get(path)
+            ours = record.files.get(path), record.replaced.get(path)
+            is_ours = sha256(found).hexdigest() in ours
             if not is_ours and not (wanted and wanted.data == found):
                 foreign.append(path)
     if foreign:

@@ -87,12 +87,12 @@ class Upgrade:
             left.difference_update(names)
 
     def _step(self, role: str, names: Sequence[str], *, is_ill: bool) -> None:
-        if due := self._outdated(role, names):
-            if not is_ill:
-                self._await("the others", lambda: "; ".join({*self._ills(role).values()}))
-                if role == "agent":
-                    self._drain(names, force=False)
-            self._install(role, due)
+        if self._outdated(role, names) and not is_ill:
+            self._await("the others", lambda: "; ".join({*self._ills(role).values()}))
+            if role == "agent":
+                self._drain(names, force=False)
+        # A node may run this release while an interrupted installer has given it another's unit.
+        self._install(role, names)
         self._await(listed(role, names), partial(self._trouble, role, names))
         if drained := self._drained.intersection(names) if role == "agent" else None:
             self._control.undrain(sorted(drained), reason=REASON)

@@ -56,10 +56,13 @@ main() {
     trap 'exit 1' HUP INT PIPE TERM
     umask 022
     unpack
-    if [ $# -gt 0 ] && [ "$1" != --only ]; then
-        ringserve deploy install "$work/machine.json" "$@"
-        return
-    fi
+    case " $*" in
+        *" --root "* | *" --root="*) ringserve deploy install "$work/machine.json" "$@"; return ;;
+    esac
+    case "$# ${1:-}" in
+        "0 " | "2 --only" | "1 --only="*) ;;
+        *) echo "@@name: the options are --only ROLE and --root DIR" >&2; exit 2 ;;
+    esac
     [ "$(id -u)" = 0 ] || { echo "@@name: run this as root" >&2; exit 1; }
     command -v apt-get >/dev/null || { echo "@@name: this needs Debian or Ubuntu" >&2; exit 1; }
     exec 9>/run/ringserve-deploy.lock
