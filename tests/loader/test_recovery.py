@@ -742,7 +742,7 @@ def test_a_load_that_has_taken_over_since_the_backup_serves_on(share):
     world.ask(op.Promote(2))
     world.run(5)
     world.restore(copy)
-    assert world.recover() == op.Done()
+    assert world.recover(taken_back=world.ask(op.GetOffer()).lost_changes) == op.Done()
     for seconds in 1, 90:
         world.run(seconds)
         assert world.placed() == {(2, "east", "h2")} and world.routes() == {(2, "east")}
@@ -757,7 +757,7 @@ def test_a_ring_that_was_removed_since_the_backup_starts_again_only_under_a_new_
     world.ask(op.Amend(ON_H1, PIN))
     world.run(10)
     world.restore(copy)
-    assert world.recover() == op.Done()
+    assert world.recover(taken_back=world.ask(op.GetOffer()).lost_changes) == op.Done()
     world.run(10)
     assert world.placed() == {(1, "east", "h1"), (1, "west~2", "h2")}
     world.ask(op.Amend(ON_H1, PIN))

@@ -43,6 +43,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     choice.add_argument(
         "--plan", type=Path, metavar="PLAN", help="stop all that runs, and load this plan instead"
     )
+    parser.add_argument(
+        "--take-back",
+        action="store_true",
+        help="with --yes, recover although nodes remember changes that the log lacks, such as a "
+        "canary's promotion; repeat them afterwards",
+    )
     for role in "gateways", "agents":
         parser.add_argument(
             f"--{role}",
@@ -85,8 +91,10 @@ def run(args: argparse.Namespace) -> None:
     signed = changes.change(args)
     plan = given[0] if given else None
     agreed = offer.gateways, offer.agents, bool(given), plan, named[0] or (), offer.absent
-    client.call(Recover(offer.version, *agreed, **signed), Done)
-    return _finish(client, args, given, [load.generation for load in offer.loads])
+    taken_back = () if given or (args.yes and not args.take_back) else offer.lost_changes
+    client.call(Recover(offer.version, *agreed, taken_back, **signed), Done)
+    notes = tuple(f"Taken back, for you to repeat: {change}." for change in taken_back)
+    return _finish(client, args, given, [load.generation for load in offer.loads], notes)
 
 
 def _repeat(client: Client, args: argparse.Namespace, given: tuple[Plan, Pin] | None) -> None:
@@ -115,10 +123,13 @@ def _repeat(client: Client, args: argparse.Namespace, given: tuple[Plan, Pin] | 
 
 
 def _finish(
-    client: Client, args: argparse.Namespace, given: tuple[Plan, Pin] | None, generations: list[int]
+    client: Client,
+    args: argparse.Namespace,
+    given: tuple[Plan, Pin] | None,
+    generations: list[int],
+    notes: tuple[str, ...] = (),
 ) -> None:
     args.known_so_far["recovered"] = True
-    notes: tuple[str, ...] = ()
     if args.accept_keys:
         client.call(WaiveKeys(**changes.change(args)), Done)
     if given:
@@ -155,6 +166,7 @@ def _described(offer: Offer) -> dict[str, object]:
         "gateways": offer.gateways,
         "agents": offer.agents,
         "absent": offer.absent,
+        "lost_changes": offer.lost_changes,
     }
 
 
@@ -175,6 +187,9 @@ def _shown(offer: Offer) -> list[str]:
         lines.append(f"Not in contact: {listed(offer.absent)}")
     if offer.later:
         lines.append(f"Nodes hold generations that it lacks: {listed([*map(str, offer.later)])}")
+    if offer.lost_changes:
+        lines.append("Nodes remember later changes, which a recovery takes back:")
+        lines += (f"  {change}" for change in offer.lost_changes)
     lines.append("Any later commit is given up, also if a node that is away has a copy of it.")
     return lines
 

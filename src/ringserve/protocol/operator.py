@@ -304,6 +304,8 @@ class Offer(Struct, frozen=True, tag=True):
     """Those of the nodes that are not in contact, each with its role."""
     later: tuple[int, ...]
     """Generations of which a node in contact holds a live ring that the journal lacks."""
+    lost_changes: tuple[str, ...] = ()
+    """Later changes to `loads` that nodes in contact remember, and a recovery would take back."""
 
 
 class Prefetch(Struct, frozen=True, tag=True):
@@ -328,6 +330,8 @@ class Recover(Change, frozen=True):
     """Names that the operator gave. Another machine may have had them before the halt."""
     absent: tuple[str, ...] | None = None
     """As in the offer. No other node's copy is given up for being out of contact."""
+    taken_back: tuple[str, ...] = ()
+    """The offer's `lost_changes` that the operator has agreed to. Any other stops the recovery."""
 
 
 class Backup(Struct, frozen=True, tag=True):

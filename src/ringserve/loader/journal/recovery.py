@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from ringserve.loader import models
 from ringserve.loader.failover import moves, standbys
 from ringserve.loader.fleet import Node
-from ringserve.loader.journal import generations, records
+from ringserve.loader.journal import generations, lost_changes, records
 from ringserve.loader.journal import intent as intents
 from ringserve.loader.journal.intent import Intent
 from ringserve.loader.journal.records import NodeRole
@@ -185,8 +185,9 @@ def offer(review: Review, request: operator.GetOffer | operator.Recover) -> oper
     kept = tuple(live.load for live in state.live.values())
     version = zlib.crc32(msgpack.encode([(load.generation, load.load_id) for load in kept]))
     later = tuple(load.generation for load in _later(review))
+    lost = lost_changes.described(state, (n.known for n in review.fleet.joined() if n.known))
     return operator.Offer(
-        state.halted, version, kept, named["gateway"], named["agent"], tuple(absent), later
+        state.halted, version, kept, named["gateway"], named["agent"], tuple(absent), later, lost
     )
 
 
@@ -211,6 +212,12 @@ def check(review: Review, request: operator.Recover) -> operator.Offer:
         raise RingserveError(
             f"nothing was changed, since nodes hold {numbers}, with rings that the journal lacks "
             "and a recovery would stop: name a plan with --plan, or unload that"
+        )
+    if lost := [each for each in offered.lost_changes if each not in request.taken_back]:
+        raise RingserveError(
+            f"nothing was changed, since a recovery would take back what nodes remember: "
+            f"{'; '.join(lost)}. Pass --take-back and then repeat those changes, or name a plan "
+            "with --plan"
         )
     fleet = review.fleet
     doubted = sorted(f"{role} {n}" for role, n in fleet.unsigned if n not in fleet.nodes[role])

@@ -111,7 +111,12 @@ class Recoveries:
             self._look_later()
         else:
             recovered = partial(self._recovered, offer, self._world.now, set(operator.generations))
-            recover = say.Recover(offer.version, start_empty=bool(offer.later), absent=offer.absent)
+            recover = say.Recover(
+                offer.version,
+                start_empty=bool(offer.later),
+                absent=offer.absent,
+                taken_back=offer.lost_changes,
+            )
             operator.ask(recover, recovered)
 
     def _recovered(
