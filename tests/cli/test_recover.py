@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from ringserve.loader.journal import head_memo
+from ringserve.log import holder
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.watch import settle
@@ -206,3 +207,18 @@ def test_a_recovery_with_the_same_options_is_taken_for_a_repeat(cluster):
     cluster.recover(*options)
     cluster.run("load", cluster.plan(EAST, model=cluster.model(2)))
     assert cluster.json("recover", *options)["recovered"]
+
+
+def test_recover_offers_the_log_of_the_only_holder_that_survives(cluster):
+    cluster.up(cluster.plan(ring("east", "h1 h2", 12)))
+    wait_for(lambda: "the loader" not in cluster.json("status")["holders"], "three holders")
+    stages = placed(cluster)
+    cluster.kill("loader")
+    for name in "gw1", "h1":
+        shutil.rmtree(cluster.node(name).state_dir / holder.NAME)
+    cluster.wipe("loader")
+    cluster.restart("loader")
+    wait_for(lambda: cluster.problems() and cluster.all_joined(), "every node")
+    wait_for(lambda: cluster.json("history")["loads"], "the holder's journal")
+    assert cluster.recover()["generations"] == [1]
+    wait_for(lambda: placed(cluster) == stages, "the same stages")

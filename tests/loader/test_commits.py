@@ -4,6 +4,7 @@ from contextlib import closing
 from ringserve.loader.instructions import Commit
 from ringserve.loader.journal import records, stored
 from ringserve.loader.journal.commits import ToLog
+from ringserve.log.restore import BACKUP
 from ringserve.protocol.operator import Event
 from ringserve.system.worker import Worker
 from tests.log.stores import one_disk
@@ -30,11 +31,11 @@ def test_an_unload_stays_beside_a_log_until_the_term_has_confirmed_a_commit(tmp_
 def test_a_backup_is_halted_only_once_though_no_node_confirms_the_halt(tmp_path):
     async def scene(files):
         async with one_disk(tmp_path) as (_, writer):
-            (tmp_path / stored.BACKUP).write_text("{}")
+            (tmp_path / BACKUP).write_text("{}")
             writer.needs_node = True
             entry = records.Entry(1, 1.0, records.Halted("it has a backup"))
             assert await ToLog(writer, [], tmp_path, files).save(Commit((entry,), None)) is None
-            assert not (tmp_path / stored.BACKUP).exists()
+            assert not (tmp_path / BACKUP).exists()
 
     with closing(Worker(lambda: None)) as files:
         asyncio.run(scene(files))

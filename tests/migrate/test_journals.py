@@ -42,7 +42,8 @@ def converted(entries, version=5, term=1):
 
 def converted_from(database):
     old = SimpleNamespace(execute=lambda sql: database.execute(sql).fetchall())
-    return [*map(msgspec.msgpack.encode, stored.decode(payloads(old, UNIX_TIME + 100)))]
+    pages = map(stored.decode, payloads(old, UNIX_TIME + 100))
+    return [msgspec.msgpack.encode(entry) for page in pages for entry in page]
 
 
 def upgraded(entries):

@@ -73,8 +73,8 @@ def dump(folder):
 
 def comparable(streams):
     """The journal's last number is the old term, which the fence raises."""
-    [journal] = streams["journal"]
-    return streams | {"journal": journal.rpartition(b"forgiven_term")[0]}
+    *pages, last = streams["journal"]
+    return streams | {"journal": [*pages, last.rpartition(b"forgiven_term")[0]]}
 
 
 @pytest.mark.parametrize("release", ["0.5.0", "0.7.0", "0.10.0"])

@@ -14,7 +14,7 @@ from ringserve.cli import options
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import show_result
 from ringserve.client.link import PATIENCE_S
-from ringserve.loader.journal.stored import BACKUP
+from ringserve.log.restore import BACKUP
 from ringserve.protocol.operator import Backup, BackupPiece, Done, Failure, Progress
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError

@@ -18,7 +18,7 @@ commands nothing once a node's mark has shown that the log has lost commits: see
 import math
 import random
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import msgspec
@@ -148,6 +148,8 @@ class Loader:
         """The signed mark of the last confirmed commit in which the loader was `sure`."""
         self._name = name
         self.has_log = inherited is not None
+        self.is_of_latest_log: Callable[[], bool] = lambda: True
+        """False while the shell reads a later log than `state`'s. A recovery waits for that."""
         self.signer = signer
         self._confirmed_term = 0
         self._unix_offset = unix_time - now
@@ -626,6 +628,11 @@ class Loader:
             return self._handle_unsure(message)
         if self._is_alone and isinstance(message, operator.Forget):
             return recovery.forget(self._review, message)
+        if (
+            isinstance(message, operator.GetOffer | operator.Recover)
+            and not self.is_of_latest_log()
+        ):
+            return Progress("the loader is reading the latest log in reach")
         if isinstance(message, operator.Recover) and not (self.has_log or begun):
             recovery.check(self._review, message)
             self.out.append(GiveUp())

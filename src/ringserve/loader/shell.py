@@ -23,10 +23,12 @@ from ringserve.loader.journal.backup import Backups
 from ringserve.loader.journal.commits import BesideLog, ToLog
 from ringserve.loader.journal.handover import hand_over
 from ringserve.loader.journal.replay import Replay
+from ringserve.loader.journal.survivor import Survivor
 from ringserve.loader.ledger_view import Answers
 from ringserve.loader.review import listed
 from ringserve.log.errors import DeposedError, StoreError
 from ringserve.log.holders import LOADER
+from ringserve.log.restore import BACKUP
 from ringserve.log.store import Store
 from ringserve.log.writer import Writer
 from ringserve.protocol import credentials
@@ -345,11 +347,16 @@ class LoaderNode:
         while not self._store.awaited():
             await asyncio.sleep(POLL_S)
         self._explain("is waiting for copies of its log")
-        replay = Replay(self._store.reader, self._state_dir)
-        with suppress(StoreError):
-            await replay.advance(unconfirmed=True)
+        survivor = Survivor(self._store, self._state_dir)
+        replay = await survivor.own()  # `unload` must not wait for another disk's journal.
+        while True:
+            replay = await until_one_ends(self._hold(replay, survivor), survivor.changed())
+
+    async def _hold(self, replay: Replay, survivor: Survivor) -> NoReturn:
+        """Serve `status`, `unload` and `recover` from a journal that may be old."""
         pending = await self._files.call(partial(stored.read_pending, self._state_dir))
         core = self._new_core(replay, None)
+        core.is_of_latest_log = survivor.is_current
         core.repeat(pending)
         saver = BesideLog(pending, self._state_dir, self._files)
         self._become(leadership := Leadership(core, self._store, saver, None))
@@ -362,7 +369,7 @@ class LoaderNode:
     async def _lead(self, writer: Writer, replay: Replay) -> None:
         folder = self._state_dir
         pending = await self._files.call(partial(stored.read_pending, folder))
-        is_backup = await self._files.call((folder / stored.BACKUP).exists)
+        is_backup = await self._files.call((folder / BACKUP).exists)
         is_empty = not replay.state.sequence
         core = self._new_core(replay, writer.inherited)
         memo = head_memo.read(self._identity.cluster.id)

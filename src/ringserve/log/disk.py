@@ -76,6 +76,7 @@ class Fetch(Struct, frozen=True, tag=True):
     """Answered by `Page`."""
 
     after: int
+    stream: Stream | None = None
 
 
 class Holding(Struct, frozen=True, tag=True):
@@ -111,7 +112,7 @@ def answer(disk: Disk, request: Request) -> Answer:
     with disk.transaction(writing_bytes):
         extent = disk.extent()
         if isinstance(request, Fetch):
-            return Page(disk.page(request.after, extent.last))
+            return Page(disk.page(request.after, extent.last, request.stream))
         if isinstance(request, Write) and request.expected == extent:
             if writing_bytes is not None:
                 disk.write(request.extent, request.after, request.rows)

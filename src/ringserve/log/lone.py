@@ -22,6 +22,8 @@ from ringserve.log.holders import LOADER
 from ringserve.log.lead import Lead
 from ringserve.log.messages import MAX_MESSAGE_BYTES, Idle, Leaving, Machine
 from ringserve.log.peers import Peer, Peers
+from ringserve.log.preview import Preview
+from ringserve.log.records import Latest, Record
 from ringserve.log.seals import Seals
 from ringserve.log.start import Start
 from ringserve.log.store import IDLE_S, Store
@@ -55,6 +57,7 @@ class LoneStore(Store):
         self._own_requests: asyncio.Queue[Request] = asyncio.Queue()
         self._start: Start | None = None
         self._gives_up = False
+        self._preview: Preview | None = None
         self._lead: Lead | None = None
         self._writer: Writer | None = None
         self._started: asyncio.Future[Writer] | None = None
@@ -98,6 +101,22 @@ class LoneStore(Store):
         if self._lead and not self._writer:
             return self._lead.away(clock.now())
         return self._start.awaited if self._start else ()
+
+    def latest(self) -> Latest:
+        return self._start.latest if self._start else Latest()
+
+    async def read_latest(self) -> list[Record]:
+        if not (self._start and self._start.source):
+            raise StoreError("the start has ended")
+        self._preview = preview = Preview(self._peers, self._start.source)
+        try:
+            while not preview.is_done:
+                if preview.failure or self._gives_up or not self._start:
+                    raise StoreError(preview.failure or "the start has gone on")
+                await asyncio.sleep(TICK_S)
+        finally:
+            self._preview = None
+        return preview.records
 
     def holders(self) -> tuple[str, ...]:
         return tuple(sorted(self._lead.holders.named)) if self._lead else ()
@@ -217,6 +236,8 @@ class LoneStore(Store):
                 peers.answered(peer, said, now)
                 if self._lead:
                     self._lead.answered(peer, said)
+            if self._preview and self._start and self._start.awaited and not self._gives_up:
+                self._preview.step(now)
             # A start looks at every node, so the many that have no copy wait for the next tick.
             if self._start and (not peer or peer.name == LOADER or peer.extent.last):
                 self._start.gives_up = self._gives_up

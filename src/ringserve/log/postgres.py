@@ -9,11 +9,13 @@ import secrets
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import NoReturn
 
 from ringserve.log.election import POLL_S, Lead, Standby
 from ringserve.log.errors import DeposedError, StoreError
 from ringserve.log.lone import LoneStore
+from ringserve.log.restore import take_backup
 from ringserve.log.writer import Writer
 from ringserve.protocol.handshake import Hello, Identity
 from ringserve.system import clock
@@ -25,8 +27,9 @@ RESIGN_S = 1.0
 
 
 class PostgresStore(LoneStore):
-    def __init__(self, identity: Identity, url: str) -> None:
+    def __init__(self, identity: Identity, url: str, state_dir: Path) -> None:
         super().__init__(identity, url)
+        self._state_dir = state_dir
         self._database = Database(url, "lead")
         self._worker = SharedWorker(self._database)
         self._standby = Standby()
@@ -44,6 +47,8 @@ class PostgresStore(LoneStore):
     async def stand(self, explain: Callable[[str], None]) -> None:
         try:
             await super().stand(explain)
+            # Before the turn, since the loader that has the backup may not be the one to recover.
+            await self.reader.call(partial(take_backup, self._state_dir, self.reader.copy))
             while True:
                 lead = await self._worker.call(self._read)
                 if self._standby.should_claim(clock.now(), lead):

@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections.abc import Iterable
 from itertools import pairwise
 from random import Random
-from typing import Literal, get_args
+from typing import Literal, NamedTuple, get_args
 
 import msgspec
 from msgspec import Struct
@@ -83,6 +83,13 @@ class Row(Struct, frozen=True, array_like=True):
 
     def record(self) -> Record:
         return _decode(self.body)
+
+
+class Latest(NamedTuple):
+    """The latest log in a loader's reach."""
+
+    rank: tuple[int, int, int] = (0, 0, 0)
+    is_own: bool = True
 
 
 class Outline:

@@ -14,7 +14,7 @@ from ringserve.log.disk import Extent, Fetch
 from ringserve.log.errors import StoreError
 from ringserve.log.holders import LOADER, Holders
 from ringserve.log.peers import Peer, Peers
-from ringserve.log.records import Outline, Record, capped, next_term
+from ringserve.log.records import Latest, Outline, Record, capped, next_term
 from ringserve.log.seals import BrokenSealError
 
 ASK_AGAIN_S = 1.0
@@ -43,6 +43,9 @@ class Start:
         """The nodes to start or to forget. With no log in reach, it names the loader's disk."""
         self.witnesses: tuple[str, ...] = ()
         """Those of them that know of a confirmed record which no copy in reach has."""
+        self.source: Peer | None = None
+        """The disk in reach that has the latest log, until the start gives up or goes on."""
+        self.latest = Latest()
         own = peers[LOADER]
         own.outline, own.failure = None, ""
 
@@ -71,6 +74,7 @@ class Start:
         self.witnesses = tuple(sorted(witnesses))
         self.awaited = self._awaited(holders, heard, witnesses) if source else (LOADER,)
         if self.awaited and not self.gives_up:
+            self.source, self.latest = source, Latest(best.rank, source in (None, own))
             return None
         highest = max(best.own[-1].term, *(peer.extent.promised for peer in peers.values()))
         if highest > self._term or not self._term:

@@ -11,7 +11,7 @@ from ringserve.log.copy import Copy
 from ringserve.log.etcd.folders import SCHEME
 from ringserve.log.messages import Idle
 from ringserve.log.reader import Reader
-from ringserve.log.records import Record
+from ringserve.log.records import Latest, Record
 from ringserve.log.writer import Writer
 from ringserve.protocol.handshake import Hello, Identity
 from ringserve.protocol.link import Link
@@ -61,6 +61,14 @@ class Store(ABC):
     def give_up(self) -> None:
         """Let `start` go on in a new era from the latest log in reach, even an empty one."""
 
+    @abstractmethod
+    def latest(self) -> Latest:
+        """The log that `give_up` would go on from, while `start` awaits someone."""
+
+    @abstractmethod
+    async def read_latest(self) -> list[Record]:
+        """The journal of that log, if it is not the own copy. It changes no copy."""
+
     def objection(self, hello: Hello) -> str | None:
         """Why this loader turns away a link for `copy`."""
         return None
@@ -105,11 +113,11 @@ def open_store(identity: Identity, location: str | Path, state_dir: Path) -> Sto
     if str(location).startswith(SCHEME):
         return EtcdStore(identity, str(location), state_dir)
     if isinstance(location, str):
-        return PostgresStore(identity, location)
+        return PostgresStore(identity, location, state_dir)
     return LoneStore(identity, location)
 
 
-def create(location: str | Path, cluster_id: str) -> None:
+def create(location: str | Path, cluster_id: str, era: int = 0) -> None:
     """Make a new cluster's log. A loader that finds none takes its disk for an emptied one."""
     from ringserve.log.etcd import store as replicated
 
@@ -121,7 +129,7 @@ def create(location: str | Path, cluster_id: str) -> None:
     with closing(Copy(location, cluster_id)) as copy:
         if copy.outline().last:
             raise RingserveError(f"{copy.database.path or 'the database'} already holds a log")
-        copy.add_confirmed(0, [Record().followed_by(0, "log", b"")])
+        copy.add_confirmed(0, [Record().followed_by(0, "log", b"", era=era)])
 
 
 def is_missing(location: str | Path, cluster_id: str) -> bool:

@@ -78,6 +78,8 @@ class Writer:
         """The absent holders, while they are so many that nothing can be confirmed."""
         self.needs_node = False
         """Confirm nothing from the loader's disk alone, since that may be its first image."""
+        self.is_converting = False
+        """The journal's records are still those of an earlier release's store, and more follow."""
         self.full = ""
         """Why the store refuses keys and usage, if it does."""
         self.free_bytes = 1 << 60

@@ -17,6 +17,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
+from ringserve.log import holder
 from ringserve.migrate import assignment
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import Link
@@ -109,6 +110,8 @@ def _take_marks(state_dir: Path, cluster_id: str) -> list[OldMark] | None:
         return None
     if known or old_file.exists():
         try:
+            if known:
+                _set_later_state_aside(state_dir)
             write_durably(state_dir / MARKS_FILE, msgspec.json.encode([*dict.fromkeys(marks)]))
             old_file.unlink(missing_ok=True)
         except OSError as error:
@@ -117,6 +120,15 @@ def _take_marks(state_dir: Path, cluster_id: str) -> list[OldMark] | None:
             if known:
                 state.write(known)
     return marks
+
+
+def _set_later_state_aside(state_dir: Path) -> None:
+    """A node that has run an old release since it got these knows a log that was given up."""
+    (state_dir / "head.json").unlink(missing_ok=True)
+    if (copy := state_dir / holder.NAME).exists():
+        shutil.rmtree(aside := copy.with_suffix(".outdated"), ignore_errors=True)
+        copy.rename(aside)
+        log.warning("this node's copy of the log is from an earlier upgrade, and is now %s", aside)
 
 
 async def _offer(link: Link, state_dir: Path, marks: list[OldMark]) -> None:

@@ -1,28 +1,35 @@
 """A loader's part in the upgrade from 0.10.0 or earlier, whose store had tables in place of a log.
 
-The first leader appends the old keys and usage, fences the old store, and then appends the old
-journal. A log with no journal is converted again from the start, so a kill at any point loses
-nothing. Up to the fence, the earlier release can still open its store.
+The first leader appends the old keys and usage, and the old journal behind a mark of "unfinished".
+Only once all that has fitted does it fence the old store, and release the mark with one small
+record. A log whose journal is missing or unfinished is converted again from the start, so a kill at
+any point loses nothing. Up to the fence, the earlier release can still open its store.
+
+An operator who goes back to the earlier release restores its backup and recovers it, which gives up
+the log of the first upgrade. So a new log begins in the era of the old store's last recovery, and
+the copies of the first log lose every comparison with it.
 """
 
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Generator, Iterator
-from contextlib import ExitStack, closing, suppress
+from collections.abc import AsyncIterator, Callable, Generator, Iterable, Iterator
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 import msgspec
 
 from ringserve.idempotency.service import KeyService
 from ringserve.loader.core import Loader
+from ringserve.loader.journal import stored
+from ringserve.loader.journal.stored import UNFINISHED
 from ringserve.log import store as logs
 from ringserve.log.errors import FullError, StoreError
 from ringserve.log.etcd import store as etcd
 from ringserve.log.etcd.folders import SCHEME
-from ringserve.log.records import Stream
+from ringserve.log.records import MAX_PAYLOAD_BYTES, Record, Stream
 from ringserve.log.writer import Writer
 from ringserve.migrate import history, keys, patroni, tables
 from ringserve.migrate.check import ALL_BEFORE, Check, Progress
@@ -36,8 +43,18 @@ FENCE = 100
 BEAT_S = 0.2
 HAS_INDEX = "SELECT 1 FROM pg_index WHERE indrelid = to_regclass('journal')"
 """A dump's indexes are made last, so with none its restore is still under way."""
+GIVEN_UP = (
+    "an earlier release has recovered its store since this log was converted from it; remove the "
+    "log, as the deployment guide says under Upgrades, so that the store is converted again"
+)
 
 log = logging.getLogger(__name__)
+
+
+class _Piece(NamedTuple):
+    stream: Stream
+    payload: bytes
+    is_last: bool = False
 
 
 class Upgrade:
@@ -51,20 +68,53 @@ class Upgrade:
         self._cluster_id = store.identity.cluster.id
         self._progress: Progress | None = None
         self._check: Check | None = None
+        self._is_settled = False
 
     async def prepare(self) -> None:
         reader = self._store.reader
         if not (await reader.outline()).last:
             await reader.call(self._create_log)
+        if not self._is_settled and await self._has_journal():
+            await self._settle()
+
+    async def _first_payload(self) -> bytes:
+        page = await self._store.reader.read("journal", 0)
+        return page[0].payload if page else b""
+
+    async def _has_journal(self) -> bool:
+        return await self._first_payload() not in (b"", UNFINISHED)
+
+    async def _settle(self) -> None:
+        """Put the old store behind a log that has a journal, unless the old store is later."""
+        with closing(Worker(lambda: None)) as worker:
+            recovered_at = int(await worker.call(self._last_recovery))
+        if recovered_at > (await self._store.reader.outline()).own[-1].era:
+            progress = await self._read_progress()
+            if not progress or recovered_at > progress.history.recovered_at:
+                raise RingserveError(GIVEN_UP)
         await self._retire_patroni()
 
     async def _retire_patroni(self) -> None:
         """Rename Patroni's folders once converted, since only a copy of them was fenced."""
-        reader, folder = self._store.reader, self._patroni
-        if not folder:
-            return
-        if await reader.call(folder.exists) and await reader.read("journal", 0):
-            await reader.call(partial(folder.rename, folder.with_suffix(".converted")))
+        if folder := self._patroni:
+            with suppress(FileNotFoundError):
+                await asyncio.to_thread(folder.rename, folder.with_suffix(".converted"))
+        self._is_settled = True
+
+    def _last_recovery(self) -> float:
+        """0 if the old store is fenced or unreadable, so that its remains stop no later loader."""
+        with suppress(RingserveError), ExitStack() as stack:
+            if location := self._old_location(stack):
+                old = stack.enter_context(tables.opened(location))
+                if 0 < self._format(old.journal) < FENCE:
+                    return _recovered_at(old.journal)
+        return 0
+
+    async def _read_progress(self) -> Progress | None:
+        progress = None
+        async for page in self._store.reader.pages("upgrade", 0):
+            progress = msgspec.msgpack.decode(page[-1].payload, type=Progress)
+        return progress
 
     def _create_log(self) -> None:
         """Make a log for an unfenced old store. A fenced one had a log, which must be found."""
@@ -74,7 +124,8 @@ class Upgrade:
             return
         with tables.opened(self._location) as old:  # Its locks let one loader in at a time.
             if 0 < self._format(old.journal) < FENCE:
-                self._create_if_missing(logs.create)
+                era = int(_recovered_at(old.journal))
+                self._create_if_missing(partial(logs.create, era=era))
 
     def _create_if_missing(self, create: Callable[..., None]) -> None:
         self._store.reader.copy.close()  # It has the lock of an empty file, which a kill may leave.
@@ -105,34 +156,36 @@ class Upgrade:
         return int(version)
 
     async def convert(self, writer: Writer, explain: Callable[[str], None]) -> None:
-        reader = self._store.reader
-        if not (writer.lost or await reader.read("journal", 0)):
-            beating = asyncio.create_task(_keep_the_lead(writer))
-            try:
+        first = await self._first_payload()
+        if first == UNFINISHED or not (first or writer.lost):
+            async with _keeping_the_lead(writer):
                 await self._append_all(writer, explain)
-            finally:
-                beating.cancel()
-            await self._retire_patroni()
-        self._progress = None
-        async for page in reader.pages("upgrade", 0):
-            self._progress = msgspec.msgpack.decode(page[-1].payload, type=Progress)
+        elif first and not self._is_settled:
+            async with _keeping_the_lead(writer):
+                await self._settle()
+        self._progress = await self._read_progress()
 
     async def _append_all(self, writer: Writer, explain: Callable[[str], None]) -> None:
-        payloads, begun = self._payloads(), set[Stream]()
+        payloads, first = self._payloads(), dict[Stream, Record]()
         with closing(Worker(payloads.close)) as worker:
             while found := await worker.call(lambda: next(payloads, None)):
-                stream, payload = found
+                stream, payload, is_last = found
                 explain(f"is converting the {stream} of an earlier release's store")
-                while True:
-                    try:  # Each stream's first record releases those of an unfinished try.
-                        await writer.append(stream, payload, 0 if stream in begun else ALL_BEFORE)
-                        break
-                    except FullError as error:
-                        explain(f"is waiting for room to convert an earlier store: {error}")
-                        await asyncio.sleep(BEAT_S)
-                begun.add(stream)
+                # Each stream's first record releases those of an unfinished try.
+                release = 0 if stream in first else ALL_BEFORE
+                if is_last:
+                    release = first[stream].index + 1
+                writer.is_converting = not is_last
+                first.setdefault(stream, await _append(writer, stream, payload, release, explain))
+        if not first and await self._first_payload() == UNFINISHED:
+            # The old store was lost in mid-conversion. The nodes' marks halt an empty journal.
+            await writer.append("journal", stored.encode(()), ALL_BEFORE)
+        while await self._first_payload() == UNFINISHED:  # The own copy hears of a release last.
+            await writer.prove()
+        if first:
+            await self._retire_patroni()
 
-    def _payloads(self) -> Generator[tuple[Stream, bytes], None, None]:
+    def _payloads(self) -> Generator[_Piece, None, None]:
         with ExitStack() as stack:
             if not (location := self._old_location(stack)):
                 return
@@ -143,17 +196,18 @@ class Upgrade:
 
             old.journal.execute("SAVEPOINT untouched")
             old.journal.execute("UPDATE leader SET format = ?", (version,))
-            last = journal.payloads(old.journal, time.time())
+            *pages, last = journal.payloads(old.journal, time.time())
             past = history.read(old)
             awaited = keys.Awaited(keys.doubt_s(old.keys, past))
             yield from _of("keys", keys.payloads(old.keys, past, awaited.for_s))
             yield from _of("usage", ledger.payloads(old.ledger, time.time()))
-            yield "upgrade", msgspec.msgpack.encode(Progress(past, awaited))
+            yield from _of("upgrade", [msgspec.msgpack.encode(Progress(past, awaited))])
+            yield from _of("journal", [UNFINISHED, *pages])
             old.journal.execute("ROLLBACK TO SAVEPOINT untouched")
             # The term deposes an old loader that is still running. No node has seen it.
             fence = "UPDATE leader SET format = format + ?, term = term + 1 WHERE format < ?"
             old.journal.execute(fence, (FENCE, FENCE))
-        yield "journal", last
+        yield _Piece("journal", last, is_last=True)
 
     async def lead(self, core: Loader, keys: KeyService, writer: Writer) -> NoReturn:
         self._check = Check(self._progress, core, keys, writer)
@@ -169,12 +223,43 @@ class Upgrade:
             await asyncio.sleep(2)
 
 
-def _of(stream: Stream, payloads: Iterator[bytes]) -> Iterator[tuple[Stream, bytes]]:
-    return ((stream, payload) for payload in payloads)
+def _of(stream: Stream, payloads: Iterable[bytes]) -> Iterator[_Piece]:
+    return (_Piece(stream, payload) for payload in payloads)
 
 
-async def _keep_the_lead(writer: Writer) -> None:
-    """Commit heartbeats during the conversion, or a standby would take over."""
+async def _append(
+    writer: Writer, stream: Stream, payload: bytes, release: int, explain: Callable[[str], None]
+) -> Record:
+    if len(payload) > MAX_PAYLOAD_BYTES:
+        raise RingserveError(
+            f"an entry of the old store's {stream} has over {MAX_PAYLOAD_BYTES >> 20} MiB, so the "
+            "store cannot be converted; the earlier release still opens it"
+        )
+    while True:
+        try:
+            return await writer.append(stream, payload, release)
+        except FullError as error:
+            explain(f"is waiting for room to convert an earlier store: {error}")
+            await asyncio.sleep(BEAT_S)
+
+
+def _recovered_at(old: Tables) -> float:
+    from ringserve.migrate import journal
+
+    return journal.recovered_at(old)
+
+
+@asynccontextmanager
+async def _keeping_the_lead(writer: Writer) -> AsyncIterator[None]:
+    """Commit heartbeats during slow work, or a standby would take over."""
+    beating = asyncio.create_task(_beat(writer))
+    try:
+        yield
+    finally:
+        beating.cancel()
+
+
+async def _beat(writer: Writer) -> None:
     with suppress(StoreError):  # The next append raises it too.
         while True:
             await writer.prove()

@@ -315,6 +315,8 @@ async def recovers_from_the_latest_copy(loaders, old_disks):
     for loader in loaders.all:
         loader.start()
     await until(lambda: any("recover" in each.excuse for each in loaders.all if each.store))
+    await until(lambda: first.store.awaited() and not first.store.latest().is_own)
+    assert [record.payload for record in await first.store.read_latest()] == [b"one", b"two"]
     (await loaders.stuck()).store.give_up()
     assert (await loaders.leader()).writer.lost
     await loaders.append(b"three")

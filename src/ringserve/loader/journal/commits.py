@@ -7,6 +7,7 @@ from pathlib import Path
 from ringserve.loader.instructions import Commit
 from ringserve.loader.journal import stored
 from ringserve.log.errors import StoreError
+from ringserve.log.restore import BACKUP
 from ringserve.log.writer import Writer
 from ringserve.protocol.operator import Event
 from ringserve.system.worker import Worker
@@ -31,7 +32,7 @@ class ToLog:
             record = await writer.submit("journal", payload, 0, commit.recovered_at).saved
             if not self._has_saved:  # Or a restart would halt again after an unconfirmed recovery.
                 self._has_saved = True
-                await self._files.call(partial(stored.clear_beside, self._folder, stored.BACKUP))
+                await self._files.call(partial(stored.clear_beside, self._folder, BACKUP))
             if commit.snapshot:
                 snapshot = self._folder, record.position, commit.snapshot
                 self._files.begin(partial(stored.write_snapshot, *snapshot))

@@ -1,6 +1,7 @@
 """The journal's state, as far as a loader's own copy of the log has it."""
 
 import asyncio
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
@@ -9,6 +10,7 @@ from ringserve.loader.journal import stored
 from ringserve.loader.journal.state import State
 from ringserve.log.errors import StoreError
 from ringserve.log.reader import Reader
+from ringserve.log.records import Record
 from ringserve.protocol.position import Position
 
 FOLLOW_S = 0.5
@@ -30,11 +32,19 @@ class Replay:
             self._position, self.state, self.entries = Position(), State(), 0
         pages = self._reader.pages("journal", self._position.index, unconfirmed=unconfirmed)
         async for page in pages:
-            for record in page:
-                for entry in stored.decode(record.payload):
-                    self.state.apply(entry)
-                    self.entries += 1
-                self._position = record.position
+            if not self.apply(page):
+                return
+
+    def apply(self, records: Iterable[Record]) -> bool:
+        """Return False at a conversion that is unfinished, since it may be begun again."""
+        for record in records:
+            if record.payload == stored.UNFINISHED:
+                return False
+            for entry in stored.decode(record.payload):
+                self.state.apply(entry)
+                self.entries += 1
+            self._position = record.position
+        return True
 
     async def follow(self) -> NoReturn:
         """Keep up while another loader leads, so that a takeover has little left to read."""

@@ -19,11 +19,12 @@ from ringserve.system.files import sync_folder, write_durably
 
 FORMAT = 7
 """A payload's first byte. See `migrate.journal` for earlier formats."""
+UNFINISHED = bytes([107])
+"""The journal's first payload while an earlier release's journal is being converted. The
+conversion's last record releases it. Release 0.14.0 takes it for a newer format, and stops."""
 SNAPSHOT_FORMAT = 20
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 SNAPSHOT, PENDING = "journal.snapshot", "pending.json"
-BACKUP = "backup.json"
-"""A backup has this file. It goes once that copy of the log has caught up, or was halted."""
 CHECKSUM_BYTES = 8
 _ENTRIES = msgspec.msgpack.Decoder(list[Entry])
 

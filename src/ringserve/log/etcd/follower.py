@@ -9,7 +9,7 @@ from ringserve.log.etcd import peers, tail
 from ringserve.log.etcd.requests import Etcd
 from ringserve.log.etcd.tail import Head
 from ringserve.log.reader import Reader
-from ringserve.log.records import ZEROS, Indexes, Record
+from ringserve.log.records import ZEROS, Indexes, Latest, Record
 from ringserve.protocol.handshake import Identity
 from ringserve.system.worker import Worker
 
@@ -71,6 +71,11 @@ class Follower:
         if is_behind and await self._worker.call(self._etcd.read_head) != head:
             raise DeposedError("another loader has taken over")
         return LACKS_COMMITS * is_behind
+
+    async def latest(self, others: Sequence[peers.Peer]) -> Latest:
+        last = await self.last()
+        own = Latest((last.era, last.term, last.index), is_own=True)
+        return max([own, *(Latest(peer.outline.rank, is_own=False) for peer in others)])
 
     async def take_latest(self) -> None:
         """Make the own copy the latest among the loaders in reach."""

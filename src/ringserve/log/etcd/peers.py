@@ -58,6 +58,13 @@ class Peer:
             raise StoreError(f"loader {self.name} has stopped sending its copy") from None
         return tail.join(parts), page.floors
 
+    async def journal(self) -> list[Record]:
+        journal, after = list[Record](), 0
+        while records := (await self.records_after(after))[0]:
+            journal += (record for record in records if record.stream == "journal")
+            after = records[-1].index
+        return journal
+
 
 @asynccontextmanager
 async def in_reach(identity: Identity) -> AsyncIterator[list[Peer]]:

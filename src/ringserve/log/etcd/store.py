@@ -28,7 +28,7 @@ from ringserve.log.etcd.client import Client, NoAnswerError
 from ringserve.log.etcd.follower import LACKS_COMMITS, NO_PEER, Follower
 from ringserve.log.etcd.requests import GIVE_UP_S, Etcd
 from ringserve.log.etcd.tail import Change, Head, Point
-from ringserve.log.records import Record
+from ringserve.log.records import Latest, Record
 from ringserve.log.store import Store, keep_idle
 from ringserve.log.writer import Writer
 from ringserve.protocol.handshake import Identity
@@ -83,6 +83,7 @@ class EtcdStore(Store):
         self._follower = Follower(identity, self.reader, self._etcd, self._worker)
         self._has_old_store = (state_dir / OLD_STORE).exists()
         self._stuck = ""
+        self._latest = Latest()
         self._answered_at = clock.now()
         self._reported: tuple[Point | None, float] = None, 0.0
         self._first_beat: int | None = None
@@ -140,6 +141,15 @@ class EtcdStore(Store):
     def give_up(self) -> None:
         self._is_given_up = True
 
+    def latest(self) -> Latest:
+        return self._latest
+
+    async def read_latest(self) -> list[Record]:
+        async with peers.in_reach(self.identity) as others:
+            if not (source := max(others, key=lambda peer: peer.outline.rank, default=None)):
+                raise StoreError("no other loader answers")
+            return await source.journal()
+
     def offer(self, *, is_offered: bool) -> None:
         self._is_offered = is_offered
 
@@ -164,6 +174,8 @@ class EtcdStore(Store):
             excuse = await (self._follow_head(head) if head else self._miss_the_log())
         if self._stuck and not excuse:
             async with peers.in_reach(self.identity) as others:
+                with suppress(StoreError):
+                    self._latest = await self._follower.latest(others)
                 if any(not peer.is_stuck or peer.name < self.identity.name for peer in others):
                     return f"is waiting for its store: {self._stuck}"
         return excuse
@@ -264,7 +276,9 @@ class EtcdStore(Store):
                 proofs, self._proofs = self._proofs, []
                 holder = "" if self._is_offered else self.identity.name
                 if records := writer.take(await self._follower.last()):
-                    await self._apply(tail.commit(replace(head, holder=holder), records), records)
+                    head = replace(head, holder=holder)
+                    changes = tail.commit(head, records, is_converting=writer.is_converting)
+                    await self._apply(changes, records)
                     writer.confirmed(records[-1].position)
                     news.set()
                 else:

@@ -79,14 +79,18 @@ def beat(head: Head, holder: str) -> Change:
     return Change(replace(head, beat=head.beat + 1, holder=holder))
 
 
-def commit(head: Head, records: Sequence[Record]) -> Iterator[Change]:
+def commit(
+    head: Head, records: Sequence[Record], *, is_converting: bool = False
+) -> Iterator[Change]:
     """A large commit takes several transactions. The last one moves the end, and confirms it."""
     parts, last = split(records), records[-1]
     for number, part in enumerate(parts, start=1):
         head = replace(head, beat=head.beat + 1)
         if number == len(parts):
             end = Point(last.position, head.end.written + sum(map(len, parts)))
-            has_journal = any(record.stream == "journal" for record in records)
+            has_journal = not is_converting and any(
+                record.stream == "journal" for record in records
+            )
             head = replace(head, end=end, awaits_upgrade=head.awaits_upgrade and not has_journal)
         yield Change(head, {key(last.index) + b"/%03d/%03d" % (number, len(parts)): part})
 

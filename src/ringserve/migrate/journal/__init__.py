@@ -1,4 +1,4 @@
-"""Turns a journal in formats 1 to 6, which had tables of its own, into one payload of format 7."""
+"""Turns a journal in formats 1 to 6, which had tables of its own, into payloads of format 7."""
 
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 from xxhash import xxh3_64_digest
 
+from ringserve.log.records import PAGE_BYTES
 from ringserve.migrate.journal.replay import Replay
 from ringserve.migrate.tables import Tables
 from ringserve.system.errors import RingserveError
@@ -16,17 +17,38 @@ _LAST_FORMAT = 6
 _Entry = dict[str, Any]
 
 
-def payloads(old: Tables, unix_time: float) -> bytes:
-    """`old` has the tables `leader` and `journal`. Later terms begin above its last one."""
+def payloads(old: Tables, unix_time: float) -> list[bytes]:
+    """`old` has the tables `leader` and `journal`.
+
+    The last payload is small. It only makes later terms begin above the old journal's last one.
+    """
     [(version, term)] = old.execute("SELECT format, term FROM leader")
     if version > _LAST_FORMAT:
         raise RingserveError(f"the old journal has format {version}, which no release wrote")
     rows = old.execute("SELECT sequence, entry FROM journal ORDER BY sequence")
-    entries = [*(_of_format_6(rows) if version == _LAST_FORMAT else _of_earlier(rows, unix_time))]
-    after = max((entries[-1]["sequence"] if entries else 0), (rows[-1][0] if rows else 0))
+    entries = _of_format_6(rows) if version == _LAST_FORMAT else _of_earlier(rows, unix_time)
+    after = rows[-1][0] if rows else 0
+    pages: list[list[msgspec.Raw]] = []
+    size = PAGE_BYTES
+    for entry in entries:
+        if size >= PAGE_BYTES:
+            pages.append([])
+            size = 0
+        pages[-1].append(data := msgspec.Raw(msgspec.msgpack.encode(entry)))
+        size, after = size + len(data), max(after, entry["sequence"])
     numbers = {"highest_generation": 0, "next_generation": 0, "forgiven_term": term}
-    entries.append(_entry(after + 1, unix_time, {"type": "NumbersRaised", **numbers}))
-    return _HEADER + msgspec.msgpack.encode(entries)
+    last = _entry(after + 1, unix_time, {"type": "NumbersRaised", **numbers})
+    return [_HEADER + msgspec.msgpack.encode(page) for page in [*pages, [last]]]
+
+
+def recovered_at(old: Tables) -> float:
+    """When an operator last recovered the old store, or 0."""
+    at = 0.0
+    for sequence, data in old.rows("SELECT sequence, entry FROM journal ORDER BY sequence"):
+        with _naming_damage(sequence):
+            if (record := _decode(data)["record"])["type"] == "Recovery":
+                at = record["at"]
+    return at
 
 
 def _entry(sequence: int, at: float, record: object) -> _Entry:

@@ -1,0 +1,44 @@
+"""Takes a backup in a loader's state folder into a store that keeps its log elsewhere."""
+
+import logging
+from contextlib import closing
+from pathlib import Path
+
+from ringserve.log.copy import Copy
+from ringserve.log.errors import StoreError
+
+BACKUP = "backup.json"
+"""A backup has this file. It goes once that copy of the log has caught up, or was halted."""
+
+log = logging.getLogger(__name__)
+
+
+def take_backup(folder: Path, own: Copy) -> None:
+    """Put the backup's log in place of `own`, in one transaction, if it is the later. It blocks.
+
+    `own` is then an old disk like any other, so a start still prefers a holder's later copy.
+    """
+    if not (folder / BACKUP).exists():
+        return
+    with closing(Copy(folder, own.cluster_id)) as backup:
+        try:
+            _take_if_later(backup, own)
+        except StoreError as error:
+            raise StoreError(
+                f"the backup in {folder} cannot be restored ({error}); to go on without it, "
+                f"remove {BACKUP}"
+            ) from error
+
+
+def _take_if_later(backup: Copy, own: Copy) -> None:
+    theirs, ours = backup.outline(), own.outline()
+    if theirs.rank <= ours.rank:
+        return
+    with backup.transaction(), own.transaction(0):
+        if own.extent().last != ours.last:
+            raise StoreError("another loader has written to the store meanwhile")
+        extent, after = backup.extent(), 0
+        while rows := backup.page(after, extent.last):
+            own.write(extent, after, rows)
+            after = rows[-1].index
+    log.warning("the store now has the log of the backup in %s", backup.database.path)

@@ -1,0 +1,94 @@
+"""While a start awaits copies, it knows the latest log in reach, a backup included."""
+
+import asyncio
+import shutil
+
+import pytest
+import uvloop
+
+from ringserve.log import disk
+from ringserve.log.errors import StoreError
+from ringserve.log.records import PAGE_BYTES
+from ringserve.log.restore import BACKUP
+from tests.log.network import Network, end, held_by, lead, payloads, play, until
+from tests.postgres import postgres  # noqa: F401
+
+JOURNAL = [bytes([n]) * (PAGE_BYTES // 2) for n in range(5)]
+
+
+@pytest.mark.parametrize("sends_every_stream", [False, True])
+def test_the_journal_of_a_lone_survivor_is_read_and_no_disk_changes(
+    tmp_path, monkeypatch, sends_every_stream
+):
+    if sends_every_stream:  # As a holder of release 0.14.0 does.
+
+        def answer(copy, request):
+            is_fetch = isinstance(request, disk.Fetch)
+            return disk.answer(copy, disk.Fetch(request.after) if is_fetch else request)
+
+        monkeypatch.setattr("ringserve.log.holder.answer", answer)
+
+    async def test(net):
+        net.start("a", "b", "c")
+        async with net.leader() as (store, writer):
+            await held_by(store, writer, "a", "b", "c")
+            await net.kill("a", wipe=True)
+            for payload in JOURNAL:
+                await writer.append("journal", payload)
+                await writer.append("usage", payload)
+        await net.kill("b", wipe=True)
+        shutil.rmtree(net.disk)
+        net.disk.mkdir()
+        async with net.loader() as store:
+            starting = asyncio.create_task(lead(store))
+            await until(lambda: not store.latest().is_own)
+            assert [record.payload for record in await store.read_latest()] == JOURNAL
+            assert await payloads(store) == [] and not starting.done()
+            await net.kill("c")
+            await until(lambda: store.latest().is_own)
+            await end(starting)
+
+    uvloop.run(play(test, Network(tmp_path)))
+
+
+async def back_up(store, folder):
+    await store.reader.back_up(folder)
+    (folder / BACKUP).write_text("{}")
+
+
+def test_a_backup_is_restored_into_an_empty_database(tmp_path, postgres):  # noqa: F811
+    async def test(net):
+        net.disk.mkdir()
+        net.start("a", "b", "c")
+        async with net.leader() as (store, writer):
+            await held_by(store, writer, "a", "b", "c")
+            for payload in JOURNAL:
+                await writer.append("journal", payload)
+            await back_up(store, net.disk)
+            await writer.append("journal", b"later")
+        async with net.leader() as (store, writer):
+            assert await payloads(store) == [*JOURNAL, b"later"], "the database is the later"
+        net.location = postgres.database()
+        async with net.leader() as (store, writer):
+            assert await payloads(store) == [*JOURNAL, b"later"], "the holders are the later"
+        await net.kill("a", "b", "c", wipe=True)
+        net.location = postgres.database()
+        async with net.loader() as store:
+            starting = asyncio.create_task(lead(store))
+            await until(store.awaited)
+            store.give_up()
+            assert (await starting).lost and await payloads(store) == JOURNAL
+
+    uvloop.run(play(test, Network(tmp_path, postgres.database())))
+
+
+def test_a_damaged_backup_is_named_and_not_passed_over(tmp_path, postgres):  # noqa: F811
+    async def test(net):
+        net.disk.mkdir()
+        (net.disk / "log.sqlite").write_bytes(b"x" * 8192)
+        (net.disk / BACKUP).write_text("{}")
+        async with net.loader() as store:
+            with pytest.raises(StoreError, match=f"the backup in {net.disk} cannot be restored"):
+                await lead(store)
+
+    uvloop.run(play(test, Network(tmp_path, postgres.database())))

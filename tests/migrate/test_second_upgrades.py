@@ -1,0 +1,87 @@
+"""An operator upgrades from 0.10.0, goes back with the old store, and upgrades again."""
+
+import shutil
+import sqlite3
+import time
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from ringserve.log import holder
+from ringserve.proof.local import wait_for
+from ringserve.protocol.cluster import Cluster
+from ringserve.system.errors import RingserveError
+from tests.migrate import folders
+from tests.migrate.stores import converted
+from tests.migrate.test_old_copies import NODES
+
+
+def recover_old_store(folder):
+    """Add the entries that 0.10.0's `recover` writes."""
+    recovery = {"type": "Recovery", "at": time.time(), "gateways": ["gw1", "gw2"], "agents": []}
+    with closing(sqlite3.connect(folder / "journal.sqlite")) as database, database:
+        [(last,)] = database.execute("SELECT MAX(sequence) FROM journal")
+        [(term,)] = database.execute("UPDATE leader SET term = ? RETURNING term", [2**51])
+        began = {"type": "TermBegan", "loader": "loader", "term": term}
+        for sequence, record in enumerate([recovery, began], last + 1):
+            entry = {"sequence": sequence, "at": time.time(), "record": record}
+            row = sequence, msgspec.msgpack.encode(entry)
+            database.execute("INSERT INTO journal (sequence, entry) VALUES (?, ?)", row)
+
+
+@pytest.mark.parametrize("release", ["0.10.0"])
+@pytest.mark.parametrize("sign", ["the old store was recovered", "the nodes ran the old release"])
+def test_the_first_upgrade_s_log_does_not_replace_the_old_store(only_copy, cluster, release, sign):
+    seen = folders.unpack(release, cluster.root)
+    old = shutil.copytree(cluster.folder, cluster.root / "old")
+    folders.start(cluster)
+    folders.wait_until_sound(cluster)
+    wait_for(lambda: len(cluster.json("status")["holders"]) == 3, "three copies of the log")
+    cluster.run("drain", "--ring", "west", "--reason", "of the first upgrade")
+    for name in NODES:
+        cluster.kill(name, whole_host=True)
+    cluster.wipe("loader")
+    assert any(cluster.folder.glob(f"*/{holder.NAME}/log.sqlite"))
+    shutil.copytree(old / "loader-loader", cluster.node("loader").state_dir, dirs_exist_ok=True)
+    for name in NODES:
+        state = cluster.node(name).state_dir
+        for path in state.glob("assignment.*"):
+            path.unlink()
+        if sign == "the nodes ran the old release":
+            shutil.copy(old / state.name / "assignment.json", state)
+    for memo in Path("/dev/shm").glob(f"ringserve-memo-{Cluster(cluster.folder).id}-*"):
+        memo.unlink()  # The old release's gateways overwrite these.
+    if sign == "the old store was recovered":
+        recover_old_store(cluster.node("loader").state_dir)
+    for name in *NODES, "loader":
+        cluster.restart(name)
+    wait_for(cluster.all_joined, "the nodes to join")
+    folders.wait_until_sound(cluster)
+    wait_for(lambda: len(cluster.json("status")["holders"]) == 3, "three copies of the new log")
+    assert cluster.json("history")["events"] == seen["history"]["events"]
+    assert "halted" not in cluster.problems()
+
+
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_a_log_beside_an_old_store_is_refused_if_that_was_recovered_since(tmp_path, is_recovered):
+    folders.unpack("0.10.0", tmp_path)
+    folder = tmp_path / "cluster" / "loader-loader"
+    backup = (folder / "journal.sqlite").read_bytes()
+    first = converted(tmp_path, folder, 0)
+    (folder / "journal.sqlite").write_bytes(backup)
+    if not is_recovered:
+        assert converted(tmp_path, folder, 0) == first
+        return
+    recover_old_store(folder)
+    with pytest.raises(RingserveError, match="has recovered its store since"):
+        converted(tmp_path, folder, 0)
+
+
+def test_the_damaged_remains_of_an_old_store_stop_no_loader(tmp_path):
+    folders.unpack("0.10.0", tmp_path)
+    folder = tmp_path / "cluster" / "loader-loader"
+    first = converted(tmp_path, folder, 0)
+    (folder / "journal.sqlite").write_bytes(b"x" * 8192)
+    assert converted(tmp_path, folder, 0) == first
