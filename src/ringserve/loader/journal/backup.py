@@ -2,6 +2,8 @@
 
 import asyncio
 import shutil
+import sqlite3
+from contextlib import closing
 from pathlib import Path
 
 import msgspec
@@ -35,10 +37,11 @@ class Backups:
                     await self._clear()  # A loader that was killed may have left one.
                     await asyncio.to_thread(self._scratch.mkdir, 0o700)
                     await self._reader.back_up(self._scratch)
+                    await asyncio.to_thread(_make_whole, self._scratch / "log.sqlite")
                     await _send_file(link, self._scratch / "log.sqlite")
                 finally:
                     await self._clear()
-        except (OSError, StoreError) as error:
+        except (OSError, StoreError, sqlite3.Error) as error:
             link.send(Failure(f"the log cannot be copied to {self._scratch}: {error}"))
         else:
             link.send(Done())
@@ -47,6 +50,12 @@ class Backups:
 
     async def _clear(self) -> None:
         await asyncio.to_thread(shutil.rmtree, self._scratch, ignore_errors=True)
+
+
+def _make_whole(path: Path) -> None:
+    """Move the write-ahead log into the file, or raise. Closing tries too, but hides a failure."""
+    with closing(sqlite3.connect(path)) as database:
+        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
 
 async def _pulse(link: Link) -> None:
