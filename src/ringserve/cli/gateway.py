@@ -101,13 +101,14 @@ def run(args: argparse.Namespace) -> None:
     access_log = AccessLog(args.access_log or state_dir / FILE_NAME, tracing)
     if args.access_log:
         access_log.check()
-    stored = StateFile(state_dir, identity.cluster.id), state_dir, access_log
     courier = Courier(identity, state_dir, args.model_root, args.old_weights_gb)
     with bind(args.listen) as listener:
         address = f"{'https' if tls else 'http'}://{advertised(listener, args.advertise)}"
-        settings = Settings(listener, address, access, tls, courier, args.grace_s, *stored)
 
         async def main(stop: asyncio.Event) -> None:
+            # The state is read only now, since `upgrading` may have converted it.
+            stored = StateFile(state_dir, identity.cluster.id), state_dir, access_log
+            settings = Settings(listener, address, access, tls, courier, args.grace_s, *stored)
             await Shell(identity, settings).run(stop)
 
         run_node(identity, upgrading(identity, state_dir, main))
