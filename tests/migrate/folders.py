@@ -13,6 +13,7 @@ from ringserve.protocol.cluster import Cluster, Settings
 from tests.migrate.write import API_KEYS
 
 RELEASES = ["0.5.0", "0.6.0", "325b3d3", "0.7.0", "c23142a", "0.8.0", "0.10.0"]
+NODES = "h1", "h2", "h3", "h4", "h5", "gw1", "gw2"
 IN_POSTGRES = ["0.7.0-postgres", "0.8.0-patroni", "0.10.0-patroni"]
 
 

@@ -19,8 +19,8 @@ from ringserve.migrate import journal
 from ringserve.protocol.cluster import Cluster
 from ringserve.system.errors import RingserveError
 from tests.migrate import folders
+from tests.migrate.kills import dies_at_point, old_format
 from tests.migrate.stores import converted
-from tests.migrate.test_killed_migrations import dies_at_point, old_format
 
 
 @pytest.fixture

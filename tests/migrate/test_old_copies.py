@@ -13,8 +13,7 @@ from ringserve.migrate.node import OldMark
 from ringserve.proof.local import wait_for
 from tests.migrate import folders
 from tests.migrate.clients import resend_all
-
-NODES = "h1", "h2", "h3", "h4", "h5", "gw1", "gw2"
+from tests.migrate.folders import NODES
 
 
 def change(root, part, *statements):

@@ -14,8 +14,8 @@ from ringserve.proof.local import wait_for
 from ringserve.protocol.cluster import Cluster
 from ringserve.system.errors import RingserveError
 from tests.migrate import folders
+from tests.migrate.folders import NODES
 from tests.migrate.stores import converted
-from tests.migrate.test_old_copies import NODES
 
 
 def recover_old_store(folder):
