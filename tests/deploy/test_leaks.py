@@ -14,6 +14,7 @@ from ringserve.log.etcd import folders
 from ringserve.proof.local import HANG_S
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
+from ringserve.system.errors import RingserveError
 from tests.deploy.site import Site, files_in
 
 MEMBERS = ["ctl", "db2", "db3"]
@@ -143,3 +144,15 @@ def test_a_rotation_includes_a_store_that_was_written_elsewhere_and_a_loader_s_t
         assert lets_in(store, store / client) and not lets_in(store, leaked / client)
     [new] = tokens.read(state_dir)
     assert new != token
+
+
+def test_prometheus_gets_its_own_tenant_s_key_and_no_other_by_guess(tmp_path):
+    (site := Site(tmp_path)).write()
+    keys, given = site.folder / "api-keys.toml", site.folder / "monitoring/ringserve-api.key"
+    own = given.read_text()
+    keys.write_text(keys.read_text() + 'alice = { key = "sk-alice-0123456789", monitor = true }\n')
+    site.write()
+    assert given.read_text() == own
+    keys.write_text(keys.read_text().replace("prometheus", "scraper"))
+    with pytest.raises(RingserveError, match="for Prometheus"):
+        site.write()

@@ -227,3 +227,38 @@ def test_a_node_is_granted_its_own_layers_and_only_their_hosts_get_a_url_s_passw
     world.run(1)
     assert is_granted(told()["h2"].signers, "agent", "h1", told()["h1"].grant)
     assert not is_granted(told()["h2"].signers, "agent", "h1", old)
+
+
+@pytest.mark.parametrize("later_steps", [0, 1, 3])
+def test_a_revoked_key_retires_nothing_even_under_a_name_that_was_never_heard(folder, later_steps):
+    world = World(signer=(leaked := credentials.signer(folder)))
+    world.load(plan("a"))
+    thief = world["h2"]
+    thief.known = leaked.sign(replace(thief.known, tombstones=Tombstones(((1, 2**53),))))
+    thief.mark = leaked.mark(replace(thief.mark, index=2**53))
+    rotated(folder, 6)
+    assert (credentials.revoke(folder), credentials.revoke(folder)) == (2, 0)
+    world.signer = rotated(folder, later_steps)
+    world.restart()
+    world.run(6)
+    assert world.core.sure and 1 in world.core.state.live
+    assert world.core.state.next_generation < 2**53
+
+
+def test_keys_are_revoked_only_after_a_rotation_and_with_every_node_in_contact(cluster):
+    cluster.up(cluster.plan(ring("east", "h1", 12)), "--spare-hosts", "h2,h3,h4")
+    cluster.run("credentials", "rotate")
+    assert "finish it first" in cluster.run("credentials", "revoke", check=False).stderr
+    cluster.run("credentials", "rotate", "--all")
+    cluster.kill("h2", whole_host=True)
+    wait_for(
+        lambda: not all(n["connected"] for n in cluster.json("status")["nodes"]),
+        "the loader to miss h2",
+    )
+    assert "agent h2 is away" in cluster.run("credentials", "revoke", check=False).stderr
+    assert credentials.signer(Cluster(cluster.folder)).earlier
+    cluster.restart("h2")
+    wait_for(lambda: not cluster.run("credentials", "revoke", check=False).returncode, "all nodes")
+    assert not credentials.signer(Cluster(cluster.folder)).earlier
+    cluster.restart("loader")
+    assert cluster.json("load", cluster.plan(ring("east", "h1", 12), model=cluster.model(2)))

@@ -5,16 +5,20 @@ import time
 from pathlib import Path
 
 from ringserve.cli import options
+from ringserve.cli.client import Client
 from ringserve.cli.terminal import say, show_result
+from ringserve.client.control import Control
 from ringserve.deploy import rotation
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
+from ringserve.protocol.operator import Status
 from ringserve.system.errors import RingserveError
 
 HANDSHAKES_END_S = 1.0
 """Between the steps of --all, so that a handshake under way does not straddle two of them."""
 STORE_FOLLOWS_S = 20.0
 """The same pause with a replicated store, so that every member has applied the step."""
+OF_THE_LOG = "halted", "awaiting_copies", "copies_away", "store_down", "store_lost"
 NEWS = {
     "prepare": "Step 1 of 3: the new authority is trusted beside the old.",
     "switch": "Step 2 of 3: links move to the new credentials.",
@@ -53,7 +57,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="DIR",
         help="one that `store write` made; this rotation and all later ones then include it",
     )
-    for action in (export, rotate):
+    summary = "after a leak and a rotation, stop believing what the loader's earlier keys signed"
+    revoke = actions.add_parser("revoke", help=summary, description=summary)
+    revoke.add_argument(
+        "--force",
+        action="store_true",
+        help="although a node is away, which may have the only record of an `unload`",
+    )
+    for action in (export, rotate, revoke):
         options.add_cluster(action)
         options.add_json(action)
 
@@ -68,6 +79,15 @@ def run(args: argparse.Namespace) -> None:
             f"Wrote {args.target}, for {' and '.join(args.role)}. It holds a secret key.",
         )
         return
+    if args.action == "revoke":
+        if not args.force:
+            _check_that_all_are_heard(Control(Client(args.cluster)).status())
+        count = credentials.revoke(cluster)
+        done = (
+            f"Earlier keys that are now revoked: {count}. Give every loader its credential again."
+        )
+        show_result(args.json, {"revoked": count}, done)
+        return
     if args.store_folder:
         _include(cluster, args.store_folder.resolve())
     has_store = rotation.members_in(cluster.folder / rotation.STORE)
@@ -81,6 +101,17 @@ def run(args: argparse.Namespace) -> None:
         then = "." if step == "finish" else ", and only then run this command again."
         lines.append(f"Export and copy the folder of every other machine{then}")
     show_result(args.json, {"step": step, "finished": step == "finish"}, *lines)
+
+
+def _check_that_all_are_heard(status: Status) -> None:
+    """The log must have all that only an earlier key has signed."""
+    doubts = [f"{row.role} {row.name} is away" for row in status.nodes if not row.connected]
+    doubts += (each.text for each in status.problems if each.kind in OF_THE_LOG)
+    if doubts:
+        raise RingserveError(
+            f"nothing was revoked, since {'; '.join(doubts)}. Start or `forget` each node, or pass "
+            "--force"
+        )
 
 
 def _include(cluster: Cluster, store: Path) -> None:

@@ -23,6 +23,8 @@ from ringserve.system.files import make_folder, write_durably
 
 FOR_PIP = "python3-venv", "python3-dev", "gcc", "libc6-dev"
 """pip compiles pyaegis, which is published only as source."""
+SCRAPER = "prometheus"
+"""Prometheus gets the key of this tenant, or else of the only one that may read the metrics."""
 PACKAGES = {"store": ["etcd-server"], "balancer": ["haproxy", "procps"]}
 
 
@@ -67,7 +69,7 @@ def _create(inventory: Inventory, folder: Path) -> None:
         credentials.issue(folder)
         Settings(secrets.token_hex(8), tuple(inventory.addresses("loader"))).write(folder)
         first, monitor = (f'"sk-{secrets.token_hex(24)}"' for _ in range(2))
-        keys = f"first-tenant = {first}\nprometheus = {{ key = {monitor}, monitor = true }}\n"
+        keys = f"first-tenant = {first}\n{SCRAPER} = {{ key = {monitor}, monitor = true }}\n"
         write_durably(folder / contents.API_KEYS, keys.encode())
         write_durably(folder / ".gitignore", b"*\n")
     if not (folder / "credentials" / credentials.AUTHORITY).exists():
@@ -92,10 +94,13 @@ def _keep_store(inventory: Inventory, folder: Path) -> None:
 
 def _monitoring(inventory: Inventory, folder: Path) -> dict[str, str]:
     keys = folder / contents.API_KEYS
-    if not (monitors := ApiKeys(keys).monitors):
-        line = "prometheus = { key = ..., monitor = true }"
-        raise RingserveError(f"{keys} needs a tenant that reads the metrics, such as: {line}")
-    key = tomllib.loads(keys.read_text("utf-8-sig"))[min(monitors)]["key"]
+    monitors = ApiKeys(keys).monitors
+    if SCRAPER not in monitors and len(monitors) != 1:
+        line = f"{SCRAPER} = {{ key = ..., monitor = true }}"
+        raise RingserveError(f"{keys} needs a tenant that reads the metrics for Prometheus: {line}")
+    key = tomllib.loads(keys.read_text("utf-8-sig"))[
+        SCRAPER if SCRAPER in monitors else min(monitors)
+    ]["key"]
     return {
         "prometheus.yml": shipped(
             "prometheus.yml",

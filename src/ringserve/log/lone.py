@@ -210,8 +210,8 @@ class LoneStore(Store):
                         self._peers.seals = self._seals()
 
     def _seals(self) -> Seals:
-        keys, is_rotating = self._keys
-        return Seals(keys, os.urandom, is_rotating=is_rotating)
+        keys, revoked, is_rotating = self._keys
+        return Seals(keys, os.urandom, revoked=revoked, is_rotating=is_rotating)
 
     def _wake(self) -> None:
         """Advance soon, so that the appends of one turn of the event loop share a commit."""

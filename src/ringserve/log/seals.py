@@ -29,10 +29,12 @@ class Seals:
         keys: Sequence[bytes],
         random_bytes: Callable[[int], bytes],
         *,
+        revoked: Sequence[bytes] = (),
         is_rotating: bool = False,
     ) -> None:
-        """The first key seals. The others only open."""
-        self._ciphers = {hashlib.sha256(key).digest()[:NAME_BYTES]: AESGCM(key) for key in keys}
+        """The first key seals. The others only open, and the revoked ones open only rows."""
+        self._ciphers = {_name_of(key): AESGCM(key) for key in keys}
+        self._revoked = tuple(map(_name_of, revoked))
         self._name = next(iter(self._ciphers))
         self._random_bytes = random_bytes
         self._is_rotating = is_rotating
@@ -47,6 +49,8 @@ class Seals:
         return replace(extent, seal=self._seal(b"", _wording(extent)))
 
     def check(self, extent: Extent) -> None:
+        if extent.seal.startswith(self._revoked):
+            raise BrokenSealError
         if extent != Extent():
             self._open(extent.seal, _wording(extent))
 
@@ -68,6 +72,10 @@ class Seals:
             return self._ciphers[name].decrypt(rest[:NONCE_BYTES], rest[NONCE_BYTES:], context)
         except (KeyError, InvalidTag, ValueError) as error:
             raise BrokenSealError from error
+
+
+def _name_of(key: bytes) -> bytes:
+    return hashlib.sha256(key).digest()[:NAME_BYTES]
 
 
 def _wording(extent: Extent) -> bytes:

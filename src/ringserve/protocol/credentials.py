@@ -11,6 +11,7 @@ is cut short can be run again.
 
 The loader's key also signs its news. Its file ends with every earlier public key, oldest first, and
 after `prepare` the next. It also keeps every key that copies of the log were ever encrypted with.
+`revoke` drops the earlier public keys. The log's earlier keys then open rows, but prove no copy.
 """
 
 import hmac
@@ -21,7 +22,7 @@ from collections.abc import Collection
 from datetime import UTC, datetime
 from functools import lru_cache
 from pathlib import Path
-from typing import Literal, get_args
+from typing import Literal, NamedTuple, get_args
 
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
@@ -41,6 +42,7 @@ NAMED_ROLES = ("agent", "gateway")
 PUBLIC_KEY = re.compile(rb"-----BEGIN PUBLIC KEY-----.*?-----END PUBLIC KEY-----", re.DOTALL)
 DROPPED_KEY = re.compile(rb"^dropped key ([0-9a-f]{64})\r?$", re.MULTILINE)
 LOG_KEY = re.compile(rb"^log key ([0-9a-f]{64})\r?$", re.MULTILINE)
+REVOKED_KEY = re.compile(rb"^revoked log key ([0-9a-f]{64})\r?$", re.MULTILINE)
 
 Step = Literal["prepare", "switch", "finish"]
 
@@ -67,12 +69,20 @@ def _signer(path: Path, _stamp: object) -> Signer:
     return Signer(_private(data), others, earlier)
 
 
-def log_keys(cluster: Cluster) -> tuple[tuple[bytes, ...], bool]:
-    """The keys of the log's copies, the one in use first, and whether a rotation is under way."""
+class LogKeys(NamedTuple):
+    keys: tuple[bytes, ...]
+    """The one in use comes first."""
+    revoked: tuple[bytes, ...]
+    is_rotating: bool
+
+
+def log_keys(cluster: Cluster) -> LogKeys:
+    """The keys of the log's copies."""
     path = cluster.folder / "credentials" / LOADER
     try:
         trusted = x509.load_pem_x509_certificates(path.with_name(TRUSTED).read_bytes())
-        return _log_keys(path.read_bytes()), len(trusted) > 1
+        data = path.read_bytes()
+        return LogKeys(_log_keys(data), _revoked(data), len(trusted) > 1)
     except (OSError, ValueError) as error:
         raise RingserveError(f"cannot use the loader credential {path}: {error}") from error
 
@@ -82,8 +92,12 @@ def _log_keys(data: bytes) -> tuple[bytes, ...]:
     return tuple(dict.fromkeys([own, *(bytes.fromhex(t.decode()) for t in LOG_KEY.findall(data))]))
 
 
-def _log_key_lines(keys: Collection[bytes]) -> bytes:
-    return b"".join(b"log key %s\n" % key.hex().encode() for key in keys)
+def _revoked(data: bytes) -> tuple[bytes, ...]:
+    return tuple(bytes.fromhex(text.decode()) for text in REVOKED_KEY.findall(data))
+
+
+def _lines(kind: str, keys: Collection[bytes]) -> bytes:
+    return "".join(f"{kind} key {key.hex()}\n" for key in keys).encode()
 
 
 def _public_keys(data: bytes) -> tuple[bytes, ...]:
@@ -177,10 +191,10 @@ def rotate(cluster: Cluster) -> Step:
     new = folder / "next"
     if step == "prepare":
         loader = (folder / LOADER).read_bytes()
-        kept = b"".join(b"dropped key %s\n" % key.hex().encode() for key in _public_keys(loader))
-        _write_new(new, former=kept + _log_key_lines(_log_keys(loader)) + _public(_private(loader)))
+        kept = _lines("dropped", _public_keys(loader)) + _lines("revoked log", _revoked(loader))
+        _write_new(new, former=kept + _lines("log", _log_keys(loader)) + _public(_private(loader)))
         coming = (new / LOADER).read_bytes()
-        loader += _log_key_lines(_log_keys(coming)[:1]) + _public(_private(coming))
+        loader += _lines("log", _log_keys(coming)[:1]) + _public(_private(coming))
         _write(folder / LOADER, loader)
         both = (folder / TRUSTED).read_bytes() + (new / TRUSTED).read_bytes()
         _write(folder / TRUSTED, both)
@@ -193,6 +207,18 @@ def rotate(cluster: Cluster) -> Step:
         _write(folder / TRUSTED, (new / TRUSTED).read_bytes())
         shutil.rmtree(new)
     return step
+
+
+def revoke(cluster: Cluster) -> int:
+    """End every earlier key of the loader for good, and return how many that were."""
+    if next_step(cluster) != "prepare":
+        raise RingserveError("a rotation is under way; finish it first")
+    path = cluster.folder / "credentials" / LOADER
+    data = path.read_bytes()
+    ended = [key for key in _log_keys(data)[1:] if key not in _revoked(data)]
+    kept = DROPPED_KEY.sub(b"", PUBLIC_KEY.sub(b"", data)).rstrip()
+    _write(path, kept + b"\n" + _lines("revoked log", ended))
+    return len(_public_keys(data))
 
 
 def _write_new(folder: Path, former: bytes) -> None:

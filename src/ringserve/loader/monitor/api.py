@@ -5,9 +5,10 @@ import hashlib
 import inspect
 import logging
 import tomllib
+from collections import Counter
 from functools import cache
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Any
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -27,7 +28,9 @@ from ringserve.system.worker import Worker
 TOKENS_FILE = "control-tokens.toml"
 MAX_BODY_BYTES = 8 << 20
 MAX_CALLS = 16
-"""Under way at once, for each token."""
+"""Under way at once, for each token. So many of its HTTP requests may wait for them."""
+MAX_WAITING = 64
+"""With this many requests waiting, a token may have only one, so the port keeps room for all."""
 FORSAKEN_S = 3 * HOLD_S
 """A call that nobody has asked about for this long stops waiting. A saved change goes on."""
 RIGHTS = {
@@ -40,11 +43,17 @@ log = logging.getLogger(__name__)
 
 
 class Grant(msgspec.Struct, forbid_unknown_fields=True):
-    token: Annotated[str, msgspec.Meta(min_length=tokens.MIN_CHARACTERS)]
-    may: Literal["read", "release", "all"]
+    token: str
+    may: str
     model: str = ""
 
     def __post_init__(self) -> None:
+        """No error quotes a value, since a slip may have put the token there."""
+        self.token = self.token.strip()
+        if len(self.token) < tokens.MIN_CHARACTERS:
+            raise ValueError(f"a token needs {tokens.MIN_CHARACTERS} characters or more")
+        if self.may not in RIGHTS:
+            raise ValueError(f"`may` must be one of {', '.join(RIGHTS)}")
         if bool(self.model) != (self.may == "release"):
             raise ValueError('`model` goes with may = "release", which needs one')
 
@@ -82,6 +91,7 @@ class Api:
         self._grants: dict[str, Grant] = {}
         self._problem = ""
         self._calls: dict[tuple[str, bytes], Call] = {}
+        self._waiting = Counter[str]()
 
     def read_tokens(self) -> None:
         """A file that cannot be read opens nothing. Errors never quote it."""
@@ -89,7 +99,7 @@ class Api:
         try:
             document = tomllib.loads(self._path.read_text("utf-8-sig"))
             grants = msgspec.convert(document, dict[str, Grant])
-            if len({grant.token.strip() for grant in grants.values()}) < len(grants):
+            if len({grant.token for grant in grants.values()}) < len(grants):
                 grants, problem = {}, "two names have the same token"
         except FileNotFoundError:
             pass
@@ -102,7 +112,7 @@ class Api:
     def caller(self, exchange: Exchange) -> str | None:
         scheme, _, offered = exchange.headers.get(b"authorization", b"").partition(b" ")
         for name, grant in self._grants.items() if scheme.lower() == b"bearer" else ():
-            if tokens.opens(offered.strip(), [grant.token.strip()]):
+            if tokens.opens(offered.strip(), [grant.token]):
                 return name
         return None
 
@@ -140,9 +150,18 @@ class Api:
         _authorize(self._grants[caller], operation, fields)
         key = exchange.headers.get(b"idempotency-key", b"")
         digest = hashlib.sha256(msgspec.json.encode([caller, path, fields, key])).digest()
+        if self._waiting[caller] >= (
+            most := 1 if self._waiting.total() >= MAX_WAITING else MAX_CALLS
+        ):
+            raise ControlError(429, "too_many_calls", f"a token may have {most} at once just now")
         call = self._call(operation, fields, (caller, digest), is_keyed=bool(key))
         call.asked_at = clock.now()
-        if not (await asyncio.wait([call.result], timeout=HOLD_S))[0]:
+        self._waiting[caller] += 1
+        try:
+            is_done = (await asyncio.wait([call.result], timeout=HOLD_S))[0]
+        finally:
+            self._waiting -= Counter([caller])
+        if not is_done:
             raise ControlError(504, "still_running", f"send this again; {call.progress}")
         if self._calls.get((caller, digest)) is call:
             del self._calls[caller, digest]

@@ -1,5 +1,6 @@
 """Turns a plan's TOML into a `Plan`, or says which ring, stage or setting is wrong, and why."""
 
+import re
 import tomllib
 from collections.abc import Mapping
 from typing import Any, Literal, TypeVar, get_args, get_origin
@@ -43,16 +44,30 @@ POSITIVE = (0.001, DAY_S)
 """The bounds of every other setting, each of which is a time."""
 
 S = TypeVar("S", Reload, Limits)
+MAX_DEPTH = 32
+TOO_DEEP = f"not valid TOML: it is nested too deeply, over {MAX_DEPTH} levels"
+_KEY_PART = r"""(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')"""
+LONG_KEY = re.compile(rf"\.[ \t]*+(?:{_KEY_PART}[ \t]*+\.[ \t]*+){{{MAX_DEPTH}}}")
+"""`tomllib` needs time and memory for the square of a dotted key's parts."""
 
 
 def parse_toml(text: str) -> dict[str, Any]:
+    if LONG_KEY.search(text):
+        raise PlanError(TOO_DEEP)
     try:
-        return tomllib.loads(text)
+        document = tomllib.loads(text)
     except RecursionError:
-        raise PlanError("not valid TOML: it is nested too deeply") from None
+        raise PlanError(TOO_DEEP) from None
     except ValueError as error:
         # The error has the line's number. The line itself may hold a secret.
         raise PlanError(f"not valid TOML: {error}") from None
+    level: list[Any] = [document]
+    for _ in range(MAX_DEPTH):
+        nested = (each.values() if isinstance(each, dict) else each for each in level)
+        level = [value for each in nested for value in each if isinstance(value, dict | list)]
+    if level:
+        raise PlanError(TOO_DEEP)
+    return document
 
 
 def parse_plan(document: Mapping[str, Any]) -> Plan:

@@ -10,9 +10,9 @@ from ringserve.backends.interface import ModelError
 def is_url(text: str) -> bool:
     """One with a password or a query counts however mistyped, or an error would quote it."""
     scheme = r"[A-Za-z][A-Za-z0-9+.-]*://"
-    password = r"(\w+(:/|//))?[^/:]+:[^/]*@"
+    password = r"(\w+(:/|//))?[^/:]+:[^/]*@|\w+:/.*@"
     query = r"(?![.~]*/[^/])[^?]*\?[^/=]+="  # Unless it starts as only a path does.
-    return bool(re.match(rf"\s*({scheme}|{password}|{query})", text))
+    return bool(re.match(rf"[\s'\"`<(“‘]*({scheme}|{password}|{query})", text))  # noqa: RUF001
 
 
 def public(model: str) -> str:
