@@ -10,7 +10,7 @@ from pathlib import Path
 
 import openai
 import torch
-from transformers import AutoModelForCausalLM, AutoTokenizer
+from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
 
 from ringserve.client.control import Control
 
@@ -73,9 +73,12 @@ def main():
         folder = args.checkpoints.resolve() / f"step-{step}"
         weights = {key: each.detach().bfloat16() for key, each in model.named_parameters()}
         model.save_pretrained(folder, state_dict=weights)
+        # That has written the trainer's float32 there, which the servers would then compute in.
+        AutoConfig.from_pretrained(folder, dtype=torch.bfloat16).save_pretrained(folder)
         tokenizer.save_pretrained(folder)
         saved = control.load(str(folder), label=folder.name, next=True)
-        control.wait(saved.generation, "serving")
+        for note in saved.notes + control.wait(saved.generation, "serving").notes:
+            print(note, flush=True)
 
     print("the last checkpoint answers as", sample(gateway, name, 0)[2], flush=True)
     control.wait(saved.generation)

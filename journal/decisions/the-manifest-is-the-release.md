@@ -78,5 +78,5 @@ ZeRO-3 and LoRA leave small weight files there.
 | Refuse every unread weight file | Llama has `original/consolidated.00.pth`, and many models have `pytorch_model.bin` too |
 | Read the tensors' names in pickles and on the hub | It needs a reader of pickles and more requests. It would find only a head inside a whole copy, beside a complete chat model that the publisher put first |
 
-Nodes still make no late copy for the rollback of an unloaded model. If they did, each new host would fetch models that nobody serves, and
-a deleted folder would raise a warning that no command could clear.
+Nodes used to make no late copy for the rollback of an unloaded model, for fear of a warning that no command could clear. They
+[now do](../bugs/weights/rollback-lost-with-a-replaced-host.md). A failure there is only a note, which an `unload` of that generation ends.

@@ -14,14 +14,16 @@ from msgspec.structs import replace
 
 from ringserve.backends.answer import Finish
 from ringserve.gateway.api.request import parse
+from ringserve.gateway.conversation import answer_key
 from ringserve.gateway.core import TICK_S
 from ringserve.gateway.instructions import ToHead
 from ringserve.gateway.requests import Arrival
-from ringserve.protocol.sessions import Open, RingReport, Tokens
+from ringserve.protocol.sessions import Open, RingReport, Tokens, Wrote
 from tests.gateway.rig import DRAINING, LIMITS, SERVING, Rig, load, ring_id
 
 ROWS_PER_S = 12_000
 GAP_S = 0.18
+ANSWER = "an answer " * 200
 TURN_AGAIN = 1 - 1 / 1.7
 
 
@@ -30,6 +32,7 @@ class Ring:
     id: object
     running: int = 0
     news: list = field(default_factory=list)
+    written: list = field(default_factory=list)
 
 
 class Fleet:
@@ -83,8 +86,10 @@ class Fleet:
             news = tuple(ring.news) if self._reports_conversations else ()
             report = replace(report, lap_s=GAP_S, rows_per_s=ROWS_PER_S, conversations=news)
             report = replace(report, free_cache_rows=LIMITS.cache_rows)
-            ring.news = []
+            wrote = Wrote(ring.id, tuple(ring.written))
+            ring.news, ring.written = [], []
             for gateway in self.gateways:
+                gateway.core.from_head(self.now, ring.id.ring, wrote)
                 gateway.core.from_head(self.now, ring.id.ring, report)
 
     def _tick(self):
@@ -127,8 +132,10 @@ class Fleet:
         self.rings[opened.ring].running -= 1
         token = opened.session, 0, 1, b"a", Finish.LENGTH
         core.from_head(self.now, opened.ring.ring, Tokens(opened.ring, [token], {}))
+        answer = answer_key("t", [tuple(each.values()) for each in messages], ANSWER, "")
+        self.rings[opened.ring].written.append(answer)
         if self.random.random() < TURN_AGAIN and len(messages) < 12:
-            history = [*messages, {"role": "assistant", "content": "an answer " * 200}]
+            history = [*messages, {"role": "assistant", "content": ANSWER}]
             self._after(
                 min(60, self.random.lognormvariate(1.6, 0.8)), self._turn, history, opened.ring
             )

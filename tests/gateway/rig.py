@@ -12,6 +12,7 @@ from ringserve.backends.answer import Finish
 from ringserve.backends.interface import Pin
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway.api.request import parse
+from ringserve.gateway.conversation import answer_key
 from ringserve.gateway.core import TICK_S, Gateway
 from ringserve.gateway.grants import Grant
 from ringserve.gateway.instructions import (
@@ -198,6 +199,11 @@ class Rig:
         client = self.clients[number] = Client(number)
         self.call("arrived", Arrival(number, tenant, ask, 0.0, key, generation, grant=grant))
         return client
+
+    def answered(self, generation, *turns):
+        """The generation has given "answer" as its reply to these turns."""
+        before = [(("user", "assistant")[at % 2], text) for at, text in enumerate(turns)]
+        self.core.router.canaries.note(answer_key("t", before, "answer", ""), generation)
 
     @property
     def opens(self):

@@ -18,6 +18,7 @@ def turn(rig, words, *later, end=True, **options):
         rig.give(opened, 0)
         rig.give(opened, 1, finish=Finish.LENGTH)
         rig.hear(rig.reports[opened.ring])
+        rig.answered(opened.ring.generation, "w " * words, *later)
     return opened
 
 
@@ -95,6 +96,7 @@ def test_a_gateway_that_starts_late_in_a_drain_gives_it_no_more_time():
     rig.silence(1, "a")
     rig.assign(load(1, a=DRAINING), load(2, a=SERVING))
     rig.report(2, "a", **BUSY)
+    rig.answered(1, "w " * 3000)
     held = ((first.conversation, 3000),)
     rig.report(1, "a", running=1, conversations=held, drained_s=DRAIN_S - 15)
     assert [goes_to(rig, 3000, max_tokens=tokens) for tokens in (50, 100)] == [1, 2]

@@ -31,6 +31,7 @@ def route(rig, *turns, end=True, **options):
     if end:
         rig.give(opened, 0, finish=Finish.LENGTH)
         rig.hear(rig.reports[opened.ring])
+        rig.answered(opened.ring.generation, *turns)
     return opened.ring
 
 
@@ -226,9 +227,20 @@ def test_a_conversation_stays_on_a_draining_ring_while_the_new_one_has_no_wait_a
     assert route(rig, "y" + LONG, "answer", "more").generation == 2
 
 
+def test_new_chats_with_the_same_worked_examples_do_not_stay_on_a_draining_ring():
+    rig, examples = Rig(load(1, a=SERVING)), ("w" + LONG, "an example's answer")
+    route(rig, "a long stream", end=False)
+    route(rig, *examples, "one question")
+    rig.assign(load(1, a=DRAINING), load(2, a=SERVING))
+    rig.report(2, "a", spare_rows_per_s=0)
+    assert route(rig, *examples, "one question", "answer", "more").generation == 1
+    assert route(rig, *examples, "another question").generation == 2
+
+
 def test_a_conversation_from_another_gateway_stays_if_the_draining_ring_holds_it():
     rig, other = reloading(), Rig(load(1, a=SERVING))
     route(other, "u" + LONG)
+    rig.answered(1, "u" + LONG)
     rig.report(1, "a", conversations=((other.opens[0].conversation, 2000),))
     rig.report(2, "a", wait_s=1.5)
     assert route(rig, "u" + LONG, "answer", "more").generation == 1

@@ -1,5 +1,7 @@
 """A trainer ships weights faster than they reload, and undoes nobody's work by mistake."""
 
+from itertools import count
+
 import pytest
 from msgspec.structs import replace
 
@@ -220,14 +222,14 @@ def test_the_next_load_does_not_wait_for_a_rollback_that_has_ended_unserved():
     assert world.answer(waiting) == op.Settled(6)
 
 
-def test_a_replace_that_has_nothing_to_move_still_cancels_a_waiting_load_on_the_old_host():
+def test_a_replace_that_has_nothing_to_move_still_moves_a_waiting_load_off_the_old_host():
     world = with_a_slow_load()
     assert world.ask(op.Replace("h2", "h3")) == op.Done()
     waiting = world.begin(op.Wait(begin(world, plan("c", PAIR), next=True).generation))
     assert world.ask(op.Replace("h2", "h3")) == op.Done()
     world["h1"].slow_starts.clear()
     world.run(5)
-    assert not world["h2"].running() and "h2 was replaced" in why(world.answer(waiting))
+    assert not world["h2"].running() and world.answer(waiting) == op.Settled(3)
 
 
 def test_a_load_that_waits_puts_no_stage_on_a_host_that_was_replaced_meanwhile():
@@ -235,7 +237,17 @@ def test_a_load_that_waits_puts_no_stage_on_a_host_that_was_replaced_meanwhile()
     waiting = world.begin(op.Wait(begin(world, plan("c", PAIR), next=True).generation))
     assert world.ask(op.Replace("h2", "h3")) == op.Done()
     world["h1"].slow_starts.clear()
-    assert "h2 was replaced" in why(world.answer(waiting))
-    world.run(5)
-    assert serving(world) == {("b", "h1", "h3")} and not world["h2"].running()
-    assert world.states()[3] == "retired", "it never started, so it has not failed"
+    assert world.answer(waiting) == op.Settled(3)
+    assert serving(world) == {("c", "h1", "h3")} and not world["h2"].running()
+
+
+def test_a_change_of_precision_that_the_plan_does_not_ask_for_is_noted_or_refused():
+    def save(model, arithmetic, **settings):
+        pin = replace(PIN, backend="llama", arithmetic=arithmetic, digests={"weights": model})
+        return world.ask(op.Save(next(ids), replace(plan(model, EAST), settings=settings), pin))
+
+    world, ids = World(), count(1)
+    assert save("a", "probe") == op.Saved(1)
+    assert 'write precision = "float32"' in why(save("a", "probe, bfloat16 probe"))
+    assert save("b", "probe, bfloat16 probe", precision="bfloat16") == op.Saved(2)
+    assert "changes from bfloat16 to float32" in save("c", "probe").notes[0]

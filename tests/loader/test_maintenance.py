@@ -166,3 +166,21 @@ def test_no_request_is_told_to_wait_for_a_drained_ring_whose_host_is_off():
     world["h1"].up = False
     world.run(10)
     assert world["g1"].recovering == ()
+
+
+@pytest.mark.parametrize("loader", ["sure", "without copies", "without a log"])
+def test_a_repeated_forget_does_not_declare_a_copy_destroyed_again(world, loader):
+    world["h5"].up, world.holders_away = False, loader != "sure"
+    if loader == "without a log":
+        world.restart()
+    world.run(9)
+    forget = op.Forget("agent", "h5", change_id=7)
+    assert world.ask(forget) == op.Done() and world.destroyed == {"h5"}
+    world.destroyed.clear()
+    world.holders_away = False
+    world.restart()
+    for is_up in True, False:
+        world["h5"].up = is_up
+        world.run(9)
+    assert world.ask(forget) == op.Done()
+    assert not world.destroyed and "h5" in world.core.state.agents

@@ -4,9 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.backends.inventory import Inventory, Piece
-from ringserve.loader.rollout import fetching, shares
+from ringserve.loader.rollout import fetching
 from ringserve.protocol.control import Staged
-from ringserve.protocol.operator import Amend, Drain, Promote, Replace, Save, Settled, Unload, Wait
+from ringserve.protocol.operator import Amend, Drain, Promote, Replace, Save, Settled, Wait
 from ringserve.protocol.plan.schema import Limits
 from tests.loader.scenes import always, begin, lose
 from tests.loader.world import PIN, World, placement, plan
@@ -227,31 +227,6 @@ def test_a_standby_that_took_over_in_one_generation_stands_by_for_no_other_ring_
     assert (2, "east", "h7") in world.placed() and (1, "west", "h3") in world.placed()
     assert staged(world, "h7") == {}
     assert not any(ring.standby or ring.staged for ring in world.status().rings)
-
-
-@pytest.mark.parametrize("end", ["unload", "no room"])
-def test_the_weights_for_a_rollback_are_shared_while_their_model_is_live_and_they_fit(
-    monkeypatch, end
-):
-    monkeypatch.setattr(fetching, "lag", lambda *_: fetching.Lag())
-    world = World("h1 h2 h3 h7")
-    for number, model in enumerate("ab", 1):
-        inventory = Inventory((("f", 1),), ((0,),), (Piece(0, 0, 1, model, 0),))
-        pin = replace(PIN, digests={"f": model}, inventory=inventory)
-        world.ask(Save(number, plan(model, EAST, "h7"), pin))
-        assert world.ask(Wait(number)) == Settled(number)
-    world.run(5)
-    told = world.core.fleet.agents["h1"].shares
-    assert [share.generation for share in told.shares] == [1, 2]
-    if end == "unload":
-        world.ask(Unload(2))
-    else:
-        monkeypatch.setattr(shares, "MAX_PLANS_BYTES", 0)
-        world.restart()
-    world.run(5)
-    now = world.core.fleet.agents["h1"].shares
-    assert [share.generation for share in now.shares] == ([] if end == "unload" else [2])
-    assert told.shares[0].pin.inventory.digest() in now.keep
 
 
 def test_a_host_is_told_to_fetch_all_that_it_stages_in_a_takeover_and_on_its_return(monkeypatch):

@@ -88,6 +88,7 @@ class Node:
     damaged: int = 0
     """Batches that it has sent."""
     takes_bytes_per_s: float = 1e9
+    fetching: tuple = ()
     busy: bool = False
     """A gateway has requests on every ring, or a head has sessions."""
 
@@ -380,9 +381,8 @@ class World:
             status = msgspec.structs.replace(status, starved=node.starved)
             status = msgspec.structs.replace(status, disk_stalled_s=node.disk_stalled_s)
         failed = node.failed_dials(node.known.addresses if node.known else ())
-        self.core.node_said(
-            self.now, node.link, msgspec.structs.replace(status, unreachable=failed)
-        )
+        status = msgspec.structs.replace(status, unreachable=failed, fetching=node.fetching)
+        self.core.node_said(self.now, node.link, status)
 
     def _speed(self, node, host):
         passes = host not in node.unreachable and node.name not in self[host].unreachable

@@ -1,20 +1,28 @@
 """The control API and its client, against real loaders."""
 
 import json
+import select
 import shutil
+import socket
+import tempfile
 import threading
+from contextlib import suppress
 from types import SimpleNamespace
 
 import httpx
 import jsonschema
 import pytest
 
+from ringserve.client import pinning
 from ringserve.client.control import Control
 from ringserve.client.https import HOLD_S, OPERATIONS, ControlError
-from ringserve.client.link import NoLoaderError
+from ringserve.client.link import LoaderLink, NoLoaderError
 from ringserve.loader.monitor.api import MAX_BODY_BYTES, MAX_CALLS, TOKENS_FILE
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
+from ringserve.protocol.cluster import Cluster
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.plan.expand import ring_toml
 from ringserve.system.errors import OptionError
 from tests.certificates import certificate
 from tests.cli.clients import answered_by, unharmed_traffic
@@ -61,6 +69,28 @@ def two_models(module_cluster):
     events = Control(url, READ).history().events
     yield SimpleNamespace(cluster=cluster, url=url, other=other)
     assert Control(url, READ).history().events == events
+
+
+def test_a_forsaken_call_stops_reading_and_leaves_no_password_on_disk(
+    two_models, tmp_path, monkeypatch
+):
+    class Forsaken(LoaderLink):
+        def report(self, text, load=None):
+            if select.select([silent], [], [], 0)[0]:  # The reader has dialled the source.
+                assert not [path for path in scratch.glob("*/*") if not path.is_symlink()]
+                raise NoLoaderError("nobody waits")
+
+    (scratch := tmp_path / "scratch").mkdir()
+    monkeypatch.setattr(tempfile, "tempdir", str(scratch))
+    link = Forsaken(Identity(Cluster(two_models.cluster.folder), "loader", "l"))
+    text = f'name = "m"\nmodel = "x"\n{ring_toml(EAST)}'
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        url = f"http://user:secret@127.0.0.1:{silent.getsockname()[1]}/v2"
+        with pytest.raises(NoLoaderError, match="nobody waits"):
+            pinning.pin(link, text, url, "", "m")
+        with silent.accept()[0] as caller, suppress(ConnectionResetError):
+            while caller.recv(4096):  # Until the reader has been killed.
+                pass
 
 
 def test_a_trainer_releases_holds_promotes_and_rolls_back_under_traffic(cluster):

@@ -13,7 +13,7 @@ from ringserve.backends.features import RULES, Features
 from ringserve.backends.folder import CONFIG, check_rules, read_config
 from ringserve.backends.footprint import Footprint
 from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Slice, Tokenizer
-from ringserve.backends.llama import families
+from ringserve.backends.llama import IN_BF16, families
 
 NEEDS_EXTRA = 'install the llama or the torch extra: pip install ".[llama]"'
 ENTRY_POINTS = "ringserve.backends"
@@ -63,6 +63,13 @@ def footprint(folder: Path, pin: Pin, layers: range, device: str) -> Footprint:
     if free_and_total := backend.device_memory(device):
         return Footprint(*sizes, "device", *free_and_total)
     return Footprint(*sizes, "counted" if backend.simulated else "host")
+
+
+def precision(pin: Pin) -> str:
+    """The value of a plan's `precision` that the pin has, or empty text if there is no choice."""
+    if pin.backend != "llama":
+        return ""
+    return "bfloat16" if IN_BF16 in pin.arithmetic else "float32"
 
 
 def renewed(pin: Pin) -> Pin:

@@ -8,6 +8,7 @@ from ringserve.cli import changes
 from ringserve.cli.terminal import say
 from ringserve.client.control import check_load
 from ringserve.protocol.control import Load
+from ringserve.system import clock
 from ringserve.weights.pinning import private_url, read_plan
 
 FILES_SHOWN = 40
@@ -57,6 +58,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> None:
     check_load(args.hold, amend=args.amend, replaces=args.replace, label=args.label, next=args.next)
     args.no_wait |= args.until == "saved"
+    began_at = clock.now()
     connect = partial(changes.control, args, patient=True)
     plan, pin = read_plan(args.plan, args.manifest, lambda source: connect().link.last_read(source))
     control = connect()
@@ -66,14 +68,16 @@ def run(args: argparse.Namespace) -> None:
     saved = control.save(
         plan, pin, private_url(args.plan), changes.change(args), hold=args.hold, amend=args.amend,
         force=args.force, beside=args.beside, replaces=args.replace, awaits_moves=not args.no_wait,
-        label=args.label, next=args.next,
+        label=args.label, next=args.next, follows="hosts" if args.keep_hosts else "",
+        began_at=began_at,
     )  # fmt: skip
     done = "is amended" if args.amend else "is saved"
     if serving and serving.generation != saved.generation and not args.amend:
         _say_changed_files(serving, pin)
     if saved.joined:
         done = "already has this plan and these weights, so nothing has changed"
-    changes.see_through(control.link, args, saved, done, plan, args.until)
+    asked = None if args.next else plan  # A queued plan may yet follow a move.
+    changes.see_through(control.link, args, saved, done, asked, args.until)
 
 
 def _say_changed_files(serving: Load, pin: Pin) -> None:

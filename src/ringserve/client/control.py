@@ -28,6 +28,7 @@ from ringserve.protocol.plan.expand import plan_toml
 from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.plan.values import NAME, PlanError
 from ringserve.protocol.usage import FEWEST_KEPT, Accept, Gap, Keep, Number, Query
+from ringserve.system import clock
 from ringserve.system.errors import OptionError
 
 MAX_REASON_CHARACTERS = 500
@@ -99,7 +100,10 @@ class Control:
     @operation("GET", "read")
     def plan(self, model: str = "") -> str:
         """The plan that is in force, as TOML that `load` accepts."""
-        fetched = self.link.call(GetLoad("today", model), Fetched)
+        return self._plan(GetLoad("today", model))
+
+    def _plan(self, request: GetLoad) -> str:
+        fetched = self.link.call(request, Fetched)
         if not (load := fetched.load):
             raise _no_such_model(fetched)
         return plan_toml(load.plan, backend_named(load.pin.backend).settings_table)
@@ -151,28 +155,42 @@ class Control:
     ) -> Saved:
         """Save a load, which then goes on by itself.
 
-        `plan` is a plan's text, by default that in force. `weights` is a folder or URL to use in
-        place of the plan's `model`. The loader reads it, unless `manifest` has its manifest's text.
+        `plan` is a plan's text, by default the one that is wanted when the load starts. `weights`
+        is a folder or URL to use in place of the plan's `model`. The loader reads it, unless
+        `manifest` has its manifest's text. If a later call loads or rolls back the model
+        meanwhile, this one is refused.
         `label` names the weights. With `next`, a load that is under way serves first.
         """
         check_load(hold, amend=amend, replaces=replace, label=label, next=next)
         if not (plan or weights):
             raise OptionError("give `weights`, a `plan`, or both")
+        began_at = clock.now()
+        follows: operator.Follows = "plan" if not plan else "hosts" if keep_hosts else ""
+        while True:
+            text = plan or self._plan(GetLoad("today", model, last_asked=True))
+            pinned, pin, private_url = self._pin(text, weights, manifest, model)
+            if follows == "hosts":
+                pinned = self.on_running_hosts(pinned, amend=amend, replaces=replace)
+            try:
+                return self.save(
+                    pinned, pin, private_url, change, hold=hold, amend=amend, force=force,
+                    beside=beside, replaces=replace, label=label, next=next, follows=follows,
+                    began_at=began_at,
+                )  # fmt: skip
+            except RefusedError:
+                # A pin holds for one table of settings, so a new table takes a new reading.
+                now = not plan and self.link.call(GetLoad("today", model, last_asked=True), Fetched)
+                if not (now and now.load and now.load.plan.settings != pinned.settings):
+                    raise
+
+    def _pin(self, plan: str, weights: str, manifest: str, model: str) -> pinning.Pinned:
         try:
-            pinned, pin, private_url = pinning.pin(
-                self.link.identity, plan or self.plan(model), weights, manifest, model
-            )
+            return pinning.pin(self.link, plan, weights, manifest, model)
         except PlanError:  # If this is a repeat, its weights may have been deleted since.
             repeated = GetLoad(0, change_id=self.link.change_id)
             if not (made := repeated.change_id and self.link.call(repeated, Fetched).load):
                 raise
-            pinned, pin, private_url = made.plan, made.pin, ""
-        if keep_hosts:
-            pinned = self.on_running_hosts(pinned, amend=amend, replaces=replace)
-        return self.save(
-            pinned, pin, private_url, change, hold=hold, amend=amend, force=force,
-            beside=beside, replaces=replace, label=label, next=next,
-        )  # fmt: skip
+            return made.plan, made.pin, ""
 
     def save(
         self,
@@ -189,15 +207,22 @@ class Control:
         awaits_moves: bool = False,
         label: str = "",
         next: bool = False,
+        follows: operator.Follows = "",
+        began_at: float | None = None,
     ) -> Saved:
-        """The second half of `load`: save a plan whose model this process has already pinned."""
+        """The second half of `load`: save a plan whose model this process has already pinned.
+
+        `began_at` is from before that, by `clock.now`.
+        """
         link = self.link
         if amend:
             amendment = operator.Amend(plan, pin, awaits_moves, beside, private_url, **change)
-            return link.call(amendment, Saved)
+            return link.call(structs.replace(amendment, only_folder=follows == "plan"), Saved)
         save = structs.replace(link.new_save(plan, pin), force=force, share=hold, **change)
         save = structs.replace(save, beside=beside, replaces=replaces, private_url=private_url)
-        return link.call(structs.replace(save, label=label, next=next), Saved)
+        age_s = 0 if began_at is None else clock.now() - began_at
+        save = structs.replace(save, label=label, next=next, follows=follows, age_s=age_s)
+        return link.call(save, Saved)
 
     @operation("POST", "release")
     def rollback(

@@ -125,11 +125,14 @@ class LoaderLink:
 
     async def ask(self, request: OperatorToLoader, answer: type[T]) -> T:
         give_up_at = clock.now() + PATIENCE_S
+        began_at = clock.now() - (request.age_s if isinstance(request, Save) else 0)
         if isinstance(request, Change):
             request = msgspec.structs.replace(request, by=self._by, change_id=self.new_id())
         while True:
             link = await self.connect(give_up_at)
             self._patient |= isinstance(request, Change)
+            if isinstance(request, Save):
+                request = msgspec.structs.replace(request, age_s=clock.now() - began_at)
             try:
                 link.send(request)
                 while isinstance(reply := await link.receive(_DECODER, SILENT_S), Progress):

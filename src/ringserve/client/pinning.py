@@ -3,6 +3,8 @@
 import os
 import subprocess
 import sys
+import threading
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -10,7 +12,7 @@ from tempfile import TemporaryDirectory
 from msgspec import msgpack, toml
 
 from ringserve.backends.interface import Pin
-from ringserve.client.link import LoaderLink, NoLoaderError
+from ringserve.client.link import QUIET_S, LoaderLink, NoLoaderError
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.plan.parse import parse_plan, parse_toml
@@ -23,21 +25,43 @@ Pinned = tuple[Plan, Pin, str]
 """The last is the model's URL with its credentials, if it has one."""
 
 
-def pin(identity: Identity, plan: str, weights: str, manifest: str, model: str) -> Pinned:
-    """`plan` and `manifest` are the files' text. The plan must be of `model`, if that is given."""
+def pin(link: LoaderLink, plan: str, weights: str, manifest: str, model: str) -> Pinned:
+    """`plan` and `manifest` are the files' text. The plan must be of `model`, if that is given.
+
+    It ends if the link's `report` raises. No file on a disk gets the plan, with its credentials.
+    """
     document = parse_toml(plan.removeprefix("\ufeff")) | ({"model": weights} if weights else {})
     if model not in ("", name := parse_plan(document).name):
         raise PlanError(f"the plan is of model {name!r}, and not of {model!r}")
-    with TemporaryDirectory() as scratch:
-        Path(scratch, "plan").write_bytes(toml.encode(document))
-        Path(scratch, "manifest").write_text(manifest, "utf-8")
+    identity = link.identity
+    with TemporaryDirectory() as scratch, ExitStack() as stack:
+        descriptors = []
+        for file, data in ("plan", toml.encode(document)), ("manifest", manifest.encode()):
+            stack.callback(os.close, descriptor := os.memfd_create(file))
+            descriptors.append(descriptor)
+            Path(scratch, file).symlink_to(f"/proc/self/fd/{descriptor}")
+            Path(scratch, file).write_bytes(data)
         words = scratch, identity.cluster.folder, identity.role, identity.name, os.getpid()
         argv = [sys.executable, "-P", "-m", __name__, *map(str, words)]
-        done = subprocess.run(argv, stdout=subprocess.PIPE, check=False)
-    if done.returncode == 0:
-        return msgpack.decode(done.stdout, type=Pinned)
-    why = done.stdout.decode().replace(f"{scratch}/", "") or "the model could not be read"
-    raise NoLoaderError(why) if done.returncode == os.EX_UNAVAILABLE else PlanError(why)
+        reader = subprocess.Popen(argv, stdout=subprocess.PIPE, pass_fds=descriptors)
+        output = _output(reader, link)
+    if reader.returncode == 0:
+        return msgpack.decode(output, type=Pinned)
+    why = output.decode().replace(f"{scratch}/", "") or "the model could not be read"
+    raise NoLoaderError(why) if reader.returncode == os.EX_UNAVAILABLE else PlanError(why)
+
+
+def _output(reader: subprocess.Popen[bytes], link: LoaderLink) -> bytes:
+    try:
+        while True:
+            link.report("reading the weights")
+            with suppress(subprocess.TimeoutExpired):
+                return reader.communicate(timeout=QUIET_S)[0]
+    except BaseException:
+        reader.kill()
+        # On a hung file system even a killed process stays, and must not keep the call open.
+        threading.Thread(target=reader.communicate, daemon=True).start()
+        raise
 
 
 def _main(scratch: str, folder: str, role: str, name: str, parent: str) -> None:

@@ -41,6 +41,10 @@ class Canaries:
         authors = {generation, *(self._authors.find(answer) or ())}
         self._authors.put(answer, tuple(sorted(authors)[-2:]))
 
+    def was_written(self, answer: int) -> bool:
+        """False for a worked example, which many new conversations may share."""
+        return any(author != NOBODY for author in self._authors.find(answer) or ())
+
     def of(self, model: str) -> Generation | None:
         """The model's canary, if it has one that takes a share."""
         takers = (each for each in self._rings.of(model) if each.load.share and not each.closed)

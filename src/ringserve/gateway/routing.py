@@ -147,7 +147,8 @@ class Router:
 
     def _draining_home(self, now: float, request: Request, new: RingView) -> RingView | None:
         conversation = request.conversation
-        known = self.homes.of(conversation) if conversation.earlier_rows else None
+        is_turn = conversation.earlier_rows and self.canaries.was_written(conversation.last_answer)
+        known = self.homes.of(conversation) if is_turn else None
         old = self._rings.views.get(known.ring) if known else None
         if known and old and old.generation.model == new.generation.model:
             return old if self._drains.keeps_turn(now, request, known, old, new) else None

@@ -36,8 +36,6 @@ def handle(
             return maintenance.drain(review, request, begun)
         case operator.Undrain():
             return maintenance.undrain(review, request, begun)
-        case operator.Forget():
-            return maintenance.forget(review, request)
         case operator.AcceptGap():
             return maintenance.accept_gap(review, request)
         case operator.WaiveKeys():

@@ -29,7 +29,7 @@ from ringserve.idempotency.rules import Facts
 from ringserve.loader import commands
 from ringserve.loader.assigner import Assigner
 from ringserve.loader.deadlines import Deadlines
-from ringserve.loader.failover import moves, standbys, suspects
+from ringserve.loader.failover import maintenance, moves, standbys, suspects
 from ringserve.loader.fleet import UNSIGNED, Fleet, Node
 from ringserve.loader.instructions import Close as Close
 from ringserve.loader.instructions import Commit as Commit
@@ -39,7 +39,7 @@ from ringserve.loader.journal import marks, records, recovery, runs
 from ringserve.loader.journal.journal import Journal
 from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review
-from ringserve.loader.rollout import amendments, drains, loads, retirement, rollout
+from ringserve.loader.rollout import amendments, drains, results, retirement, rollout
 from ringserve.loader.rollout.shares import Sharing
 from ringserve.loader.status import summary
 from ringserve.loader.status.outlook import Outlook
@@ -105,6 +105,7 @@ _NOT_OF_LOADS = (
 @dataclass
 class _Request:
     message: OperatorToLoader
+    arrived_at: float
     told_at: float
     deadlines: Deadlines
     begun: bool = False
@@ -152,7 +153,6 @@ class Loader:
         """False while the shell reads a later log than `state`'s. A recovery waits for that."""
         self.signer = signer
         self._confirmed_term = 0
-        self._unix_offset = unix_time - now
         self._journal = Journal(state, next_term(state.term, chance), unix_time)
         self.fleet = Fleet()
         self.sharing = Sharing(signer)
@@ -231,7 +231,7 @@ class Loader:
         self._nodes.move_to_end(link)
         if node.role == "agent":
             self.fleet.closed.discard(node.name)
-        self._journal.unix_time = now + self._unix_offset
+        self._journal.unix_time = now + self._review.unix_offset
         if isinstance(message, control.Join):
             self._join(now, node, message)
         elif not node.joined:
@@ -255,7 +255,7 @@ class Loader:
                 self.fleet.caught_up.add(node.name)
 
     def operator_asked(self, now: float, link: int, request: OperatorToLoader) -> None:
-        self._requests[link] = _Request(request, now, self._review.new_deadlines())
+        self._requests[link] = _Request(request, now, now, self._review.new_deadlines())
         self._news = True
 
     def sign_with(self, signer: Signer) -> None:
@@ -331,7 +331,10 @@ class Loader:
     def repeat(self, events: Iterable[operator.Event]) -> None:
         """Apply the unloads and forgets that `pending.json` took before the log started."""
         for event in events:
-            recovery.repeat(self._review, event)
+            if event.action == records.KEY_OF_FORGET:
+                self._journal.write(records.ChangeBegan(int(event.detail)))
+            else:
+                recovery.repeat(self._review, event)
 
     @property
     def term(self) -> int:
@@ -339,7 +342,7 @@ class Loader:
 
     def unix_time(self, now: float) -> float:
         """The cluster's time. No step of this machine's clock moves it."""
-        return now + self._unix_offset
+        return now + self._review.unix_offset
 
     @property
     def sure(self) -> bool:
@@ -493,7 +496,7 @@ class Loader:
             self._close(now, node.link)
         self.fleet.unsigned = {k: at for k, at in self.fleet.unsigned.items() if now - at < DOUBT_S}
         journal = self._journal
-        journal.unix_time = now + self._unix_offset
+        journal.unix_time = now + self._review.unix_offset
         if stalled or self._is_review_due(now):
             self._review_all(now, stalled=stalled)
         if self.sure and not (self.listening or self._is_saving_a_change):
@@ -591,7 +594,7 @@ class Loader:
 
     def _answer(self, link: int, request: _Request) -> None:
         sequence = self.state.sequence
-        self._review.request = request.deadlines
+        self._review.request, self._review.asked_at = request.deadlines, request.arrived_at
         try:
             reply = request.held_reply or self._carry_out(link, request)
         except RingserveError as error:
@@ -600,8 +603,6 @@ class Loader:
             self._has_unconfirmed_change = True
             if not isinstance(reply, Progress):
                 request.held_reply, reply = reply, Progress("")
-        if isinstance(request.message, operator.Forget) and isinstance(reply, operator.Done):
-            self.out.append(Destroyed(request.message.role, request.message.name))
         self._tell(link, request, reply)
 
     def _tell(self, link: int, request: _Request, reply: LoaderToOperator) -> None:
@@ -624,10 +625,10 @@ class Loader:
         message = request.message
         change_id = message.change_id if isinstance(message, _UNDOABLE) else 0
         begun = request.begun or change_id in self.state.changes
+        if isinstance(message, operator.Forget):
+            return self._forget(message)
         if not (self.sure or isinstance(message, _READS | _OF_RECOVERY)):
             return self._handle_unsure(message)
-        if self._is_alone and isinstance(message, operator.Forget):
-            return recovery.forget(self._review, message)
         if (
             isinstance(message, operator.GetOffer | operator.Recover)
             and not self.is_of_latest_log()
@@ -652,11 +653,20 @@ class Loader:
             self._journal.write(records.ChangeBegan(change_id, amended))
         return reply
 
+    def _forget(self, request: operator.Forget) -> operator.Done:
+        """A repeat changes nothing, since the node may have returned with the only copy."""
+        if request.change_id in self.state.changes:
+            return operator.Done()
+        forget = maintenance.forget if self.sure and not self._is_alone else recovery.forget
+        done = forget(self._review, request)
+        self.out.append(Destroyed(request.role, request.name))
+        if request.change_id:
+            self._journal.write(records.ChangeBegan(request.change_id, forgets=True))
+        return done
+
     def _handle_unsure(self, request: OperatorToLoader) -> LoaderToOperator:
         if isinstance(request, operator.Unload):
             return recovery.unload(self._review, request)
-        if isinstance(request, operator.Forget):
-            return recovery.forget(self._review, request)
         if self.state.halted and not self.awaits_copies:
             return Failure(marks.halted(self.state).text)
         return Progress(self.held.text) if self.held else _NO_COPY
@@ -678,5 +688,5 @@ class Loader:
         if isinstance(request, operator.GetStatus):
             return self.status()
         if isinstance(request, operator.Wait):
-            return loads.wait(self._review, request, self._outlooks)
+            return results.wait(self._review, request, self._outlooks)
         return commands.handle(self._review, request, link, begun, self._requests[link].amended)

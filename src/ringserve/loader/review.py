@@ -70,7 +70,9 @@ class Review:
         """Set by code that waits for a time with no `Deadlines` entry, so that reviews go on."""
         self.request = self.new_deadlines()
         """The deadlines of the request that is being answered."""
-        self.started_at = now
+        self.started_at = self.asked_at = now
+        """The second is when that request arrived."""
+        self.unix_offset = journal.unix_time - now
         self.counted_at: float | None = None
         """When the period began that the next `Waited` record will count."""
         self.messages: list[tuple[int, object]] = []
@@ -159,6 +161,7 @@ class Review:
             dead=health.passed("silent", DEAD_S, holds=silent),
             broken=health.passed("unhealthy", BROKEN_S, holds=not healthy),
             cramped=is_placing and any(stage and stage.awaits_room for stage in fleet.stages(ring)),
+            moving=ring.is_being_moved,
             placed=self.placed(ring),
         )  # fmt: skip
 

@@ -22,6 +22,8 @@ from ringserve.protocol.traffic import TenantRow
 
 LoadState = Literal["placing", "serving", "draining", "retired", "failed"]
 Until = Literal["serving", "complete"]
+Follows = Literal["", "hosts", "plan"]
+"""What a load takes from the plan that is wanted when it starts, in place of its own."""
 MAX_LABEL_CHARACTERS = 128
 Phase = Literal["fetching", "staging", "placing", "draining"]
 
@@ -60,6 +62,9 @@ class Save(Change, frozen=True):
     label: str = ""
     next: bool = False
     """Let a load that is under way serve first, and take the place of any other that waits."""
+    follows: Follows = ""
+    age_s: float = 0
+    """How long ago the call began. It is refused if a call that began later has overtaken it."""
 
 
 class Rollback(Change, frozen=True):
@@ -82,6 +87,8 @@ class Amend(Change, frozen=True):
     """Answer only once the stages that change their host have moved."""
     beside: bool = False
     private_url: str = ""
+    only_folder: bool = False
+    """Take only `model` from this plan, and keep the rest of the load's own."""
 
 
 class Replace(Change, frozen=True):
@@ -116,7 +123,7 @@ class Wait(Struct, frozen=True, tag=True):
     plan: Plan | None = None
     """Fail if another amendment takes the place of this one, which the command has asked for."""
     until: Until = "complete"
-    """`serving` is once every gateway in contact gives new conversations these weights."""
+    """`serving` is once no gateway can give a new conversation older weights."""
 
 
 class Settled(Struct, frozen=True, tag=True):
@@ -131,7 +138,7 @@ class Settled(Struct, frozen=True, tag=True):
     notes: tuple[str, ...] = ()
     """How the load differs from what its plan suggests, such as a standby in use."""
     superseded_by: int = 0
-    """It has served, and this later load was saved before it was complete."""
+    """It has served, and this later load has taken over or is about to."""
 
 
 class Share(Change, frozen=True):
@@ -267,6 +274,8 @@ class GetLoad(Struct, frozen=True, tag=True):
     """Also say what a load of these would do to that model now."""
     change_id: int = 0
     """With `which` 0: the load that the keyed change with this id has made or joined."""
+    last_asked: bool = False
+    """With "today": the plan that a load of weights alone would get, settled or not."""
 
 
 class Fetched(Struct, frozen=True, tag=True):

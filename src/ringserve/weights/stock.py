@@ -56,6 +56,8 @@ class Stock:
             if old and is_same and not share.private_url:  # A loader that restarts forgets it.
                 share = replace(share, private_url=old.private_url)
             self._shares[number] = share
+            if is_same and self._gives_up_layers(share):
+                self.has_folder.add(number)
             if not is_same or share.layers is None:
                 self._whole.pop(number, None)
             if not (old and is_same and old.layers == share.layers):
@@ -65,6 +67,11 @@ class Stock:
             del self._reports[number], self._totals[number]
             self._whole.pop(number, None)
         self.shares = replace(shares, shares=tuple(self._shares.values()))
+
+    def _gives_up_layers(self, share: Share) -> bool:
+        """Whether its copy has layers that have passed to other hosts, which will ask for them."""
+        layers, report = self._whole.get(share.generation, (frozenset(), Report(0)))
+        return report.fetched and not layers.issubset(share.layers or ())
 
     def _order(self, generation: int) -> None:
         self._orders += 1

@@ -11,10 +11,12 @@ from msgspec.structs import replace
 from ringserve.loader import models
 from ringserve.loader.failover import moves
 from ringserve.loader.failover.standbys import dismiss
+from ringserve.loader.journal import intent as intents
 from ringserve.loader.journal import records
 from ringserve.loader.journal.generations import note
 from ringserve.loader.journal.live import LiveRing
 from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
+from ringserve.loader.rollout import copies
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Change, Done, Progress
@@ -131,13 +133,16 @@ def follow(
     return None
 
 
-def _end_queued_loads(review: Review, host: str) -> None:
-    """Cancel queued loads that name the host, since it is about to be switched off."""
+def _move_queued_loads(review: Review, old: str, new: str) -> None:
+    """A queued load gets the new host too, since the old one is to be switched off."""
     for lineage, intent in review.state.intents.items():
-        if intent.queued and any(host in ring.hosts for ring in intent.queued.written.rings):
-            why = f"cancelled, since host {host} was replaced while it waited"
-            review.journal.write(records.LoadStopped(intent.queued.generation, why))
-            review.journal.intend(lineage, replace(intent, queued=None))
+        if queued := intent.queued:
+            placed, written = (
+                intents.moved(replace(queued, plan=plan), {}, {old: new}, replaces=True).plan
+                for plan in (queued.plan, queued.written)
+            )
+            moved = replace(queued, plan=placed, written=written)
+            review.journal.intend(lineage, replace(intent, queued=moved))
 
 
 def replace_host(review: Review, request: operator.Replace, begun: bool) -> Done | Progress:
@@ -176,7 +181,7 @@ def replace_host(review: Review, request: operator.Replace, begun: bool) -> Done
         if old in state.given_up:
             dismiss(review, old)
     if concerned or not begun:
-        _end_queued_loads(review, old)
+        _move_queued_loads(review, old, new)
     if not request.wait:
         return Done()
     leaving = (ring for ring in state.rings() if old in ring.all_hosts)
@@ -196,7 +201,11 @@ def replace_host(review: Review, request: operator.Replace, begun: bool) -> Done
     unconfirmed = f"not yet confirmed by {old}: its stages serve nothing, and stop at next contact"
     if waiting := review.routed(state.retired_at):
         return waiting
+    lineages = {ring.lineage for ring in state.rings() if new in ring.hosts}
+    if waiting := copies.awaited(review, lineages):
+        return waiting
     if concerned and not any(ring.id.unplaced in concerned for ring in state.rings()):
         # No move may have been recorded, though the model's ways back now name the new host.
         note(review, request, "replace", None, f"{old} by {new}, in rings that have ended since")
-    return Done(unconfirmed if old in state.leftovers else "")
+    remarks = [unconfirmed] if old in state.leftovers else []
+    return Done("; ".join((*remarks, *copies.warnings(review, lineages))))

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator, Mapping
 from msgspec import Struct
 from msgspec.structs import replace
 
+from ringserve.protocol.operator import Follows
 from ringserve.protocol.plan.diff import on_todays_rings
 from ringserve.protocol.plan.schema import Plan, Ring
 
@@ -24,6 +25,7 @@ class Target(Struct, frozen=True):
     """With the hosts and standbys that are in force, after any moves."""
     written: Plan
     """As the operator wrote it, which is what a repeated `load` is compared with."""
+    follows: Follows = ""
 
     @property
     def swaps(self) -> bool:
@@ -32,6 +34,16 @@ class Target(Struct, frozen=True):
     @property
     def ring_names(self) -> list[str]:
         return [ring.name for ring in self.plan.rings]
+
+
+class Asked(Struct, frozen=True):
+    """When the latest calls that took effect began, in Unix time by that term's leader."""
+
+    term: int = 0
+    weights_at: float = 0
+    """The latest that chose weights."""
+    any_at: float = 0
+    """The latest that chose weights or a plan."""
 
 
 class Intent(Struct, frozen=True):
@@ -56,16 +68,13 @@ class Intent(Struct, frozen=True):
     fell_back: bool = False
     """`good` is the loader's own rollback. An operator's joins it, until another load settles."""
     queued: Target | None = None
-    """A load that becomes `want` once the change that is under way has served or failed."""
+    """A load that becomes `want` once that serves whole, or its checks have failed."""
+    asked: Asked = Asked()
 
     @property
     def pending(self) -> bool:
         """Whether a load or an amendment is under way that can still fail."""
         return self.want is not None and self.want != self.good
-
-    @property
-    def under_way(self) -> bool:
-        return self.pending or (self.want is not None and self.rollback > self.floor)
 
     @property
     def newest(self) -> Target | None:
@@ -84,7 +93,7 @@ def load(intent: Intent, target: Target) -> Intent:
 
 
 def load_next(intent: Intent, target: Target) -> Intent:
-    return replace(abort(intent), queued=target) if intent.under_way else load(intent, target)
+    return replace(abort(intent), queued=target) if intent.want else load(intent, target)
 
 
 def hold(intent: Intent, target: Target, share: float) -> Intent:

@@ -102,6 +102,11 @@ class LiveRing(Struct):
         going = self.outgoing.hosts if self.outgoing else ()
         return tuple(dict.fromkeys(self.hosts + coming + going)) if coming or going else self.hosts
 
+    @property
+    def is_being_moved(self) -> bool:
+        """By an operator, and not by a takeover."""
+        return self.move is not None and not self.move.automatic
+
     def substitutions(self) -> dict[str, str]:
         """Each host that the move under way takes a stage from, and the host that gets it."""
         return self.ring.substitutions(self.move.hosts) if self.move else {}

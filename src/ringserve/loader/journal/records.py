@@ -17,6 +17,9 @@ from ringserve.protocol.operator import Event
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.usage import Run
 
+KEY_OF_FORGET = "forget-key"
+"""The action of a pending event that only has the id of a `forget`."""
+
 
 class TermBegan(Struct, frozen=True, tag=True):
     loader: str
@@ -207,6 +210,8 @@ class ChangeBegan(Struct, frozen=True, tag=True):
     change_id: int
     generation: int = 0
     """The one that it amends, or the load that it has joined."""
+    forgets: bool = False
+    """It is a `forget`, whose id must outlast a log that has yet to start."""
 
 
 class Noted(Struct, frozen=True, tag=True):

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 from xxhash import xxh3_64_digest
 
-from ringserve.loader.journal.records import Entry, Noted
+from ringserve.loader.journal.records import KEY_OF_FORGET, ChangeBegan, Entry, Noted
 from ringserve.loader.journal.state import State
 from ringserve.log import reserve
 from ringserve.protocol.operator import Event
@@ -69,8 +69,17 @@ def read_snapshot(folder: Path) -> tuple[Position, State]:
 
 def pending_of(entries: tuple[Entry, ...], pending: list[Event]) -> list[Event]:
     """The new unloads and forgets in a commit of a loader whose log has not started."""
-    events = (entry.record.event for entry in entries if isinstance(entry.record, Noted))
-    return [e for e in events if e.action in ("unload", "forget") and e not in pending]
+    events = []
+    for entry in entries:
+        record = entry.record
+        if isinstance(record, Noted) and record.event.action in (
+            "unload",
+            "forget",
+        ):
+            events.append(record.event)
+        elif isinstance(record, ChangeBegan) and record.forgets:
+            events.append(Event(entry.at, KEY_OF_FORGET, detail=str(record.change_id)))
+    return [event for event in events if event not in pending]
 
 
 def read_pending(folder: Path) -> list[Event]:

@@ -10,7 +10,7 @@ from ringserve.loader.journal import intent as intents
 from ringserve.loader.journal.live import LiveLoad
 from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review, listed, placement_s
-from ringserve.loader.rollout import loads, preflight
+from ringserve.loader.rollout import following, loads, preflight
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Progress, Saved
@@ -32,13 +32,29 @@ def amended(state: State, plan: Plan) -> LiveLoad:
     return state.live[newest.generation]
 
 
+def _in_full(state: State, request: operator.Amend, live: LiveLoad) -> operator.Amend:
+    if not request.only_folder:
+        return request
+    own = following.as_written(state, replace(live.target, plan=live.load.plan))
+    return replace(request, plan=following.with_weights(own, request.plan, request.pin))
+
+
+def _in_force(state: State, generation: int) -> LiveLoad:
+    """The amended load, if it is wanted or a load of weights alone has taken its plan over."""
+    load = state.load(generation)
+    want = load and state.intent(load).want
+    if load and want and want.follows == "plan" and want.generation > generation:
+        return load
+    return loads.wanted(state, generation)
+
+
 def verify_folder(review: Review, request: operator.Amend, link: int) -> Progress | None:
     """Have the nodes check a model's new folder now. Stages read it only at their next start."""
     live = amended(review.state, request.plan)
     pin = request.pin
     if live.load.plan.model == request.plan.model:
         return None
-    plan, _ = checked(review, request, live)
+    plan, _ = checked(review, _in_full(review.state, request, live), live)
     findings = preflight.ask(review, link, plan, pin, weights=True)
     for host in sorted({host for ring in plan.rings for host in ring.standby}):
         if agent := review.fleet.agents.get(host):
@@ -53,7 +69,8 @@ def verify_folder(review: Review, request: operator.Amend, link: int) -> Progres
 def amend(
     review: Review, request: operator.Amend, generation: int, begun: bool
 ) -> Saved | Progress:
-    live = loads.wanted(review.state, generation)
+    live = _in_force(review.state, generation)
+    request = _in_full(review.state, request, live)
     if begun:
         plan, notes = placements.as_placed(review, live.lineage, request.plan)
     else:
@@ -89,7 +106,7 @@ def checked(
     """The plan as it would be placed, and notes on that."""
     state = review.state
     models.guard(state, request, live.lineage)
-    if queued := state.intent(live).queued:
+    if (queued := state.intent(live).queued) and queued.follows != "plan":
         raise RingserveError(f"generation {queued.generation} is next, and would undo an amendment")
     loads.check_rings(request.plan)
     plan, notes = placements.as_placed(review, live.lineage, request.plan)

@@ -7,7 +7,7 @@ request after a crash. So a handler first looks whether its change has been made
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
-from ringserve.backends.registry import renewed
+from ringserve.backends.registry import precision, renewed
 from ringserve.loader import models
 from ringserve.loader.failover import placements, standbys
 from ringserve.loader.journal import generations, records
@@ -17,18 +17,15 @@ from ringserve.loader.journal.intent import Intent, Target
 from ringserve.loader.journal.live import LiveLoad
 from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review, listed, placement_s
-from ringserve.loader.rollout import sameness, trials, ways_back
+from ringserve.loader.rollout import following, order, sameness, trials, ways_back
 from ringserve.loader.rollout.checks import can_fail
-from ringserve.loader.status.outlook import Outlook
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import (
     MAX_LABEL_CHARACTERS,
     Change,
-    Failure,
     Progress,
     Saved,
-    Settled,
     Unloaded,
 )
 from ringserve.protocol.plan.diff import same_weights
@@ -58,7 +55,9 @@ def _save(review: Review, request: operator.Save) -> Saved | Progress:
         return Saved(saved)
     if joined := state.changes.get(request.change_id):
         return Saved(joined, joined=True)
-    if not request.force and sameness.is_moving_to(state, request.plan, request.pin):
+    asked, request = request, following.at_save(state, request)
+    may_repeat_a_move = sameness.is_moving_to(state, request.plan, request.pin)
+    if following.awaits_moves(state, asked) or (may_repeat_a_move and not request.force):
         return Progress("waiting for the stages that are moving")
     lineage, plan, notes, same = examine(review, request)
     if same:
@@ -67,13 +66,14 @@ def _save(review: Review, request: operator.Save) -> Saved | Progress:
     if not request.force and (undone := undoes(state, lineage, plan, request.share)):
         raise RingserveError(f"this load would {undone}; pass --force to do that")
     intent = state.intents.get(lineage) or ways_back.inherited(state, plan.name)
+    order.check(review, intent, asked)
     if request.share is not None and (progress := _await_rest(review, lineage, request)):
         return progress
     if _is_ahead_of_the_clock(review):
         return Progress("")
     number = generations.next_number(state, request.at_least)
     lineage = lineage or number
-    target = Target(number, number, plan, request.plan)
+    target = Target(number, number, plan, request.plan, request.follows)
     generations.save(
         review, request, lineage, target, request.load_id, request.pin,
         share=request.share, notes=notes, label=request.label or _label_of(state, request.pin),
@@ -81,6 +81,8 @@ def _save(review: Review, request: operator.Save) -> Saved | Progress:
     if request.share is not None:
         intent = intents.hold(intent, target, request.share)
     else:
+        weights = asked.follows == "plan" or not _has_weights(state, intent, request.pin)
+        intent = order.noted(review, intent, request.age_s, weights=weights)
         intent = (intents.load_next if request.next else intents.load)(intent, target)
     _supersede(review, lineage, intent, number)
     _keep_drains(review, lineage, plan.name)
@@ -88,11 +90,18 @@ def _save(review: Review, request: operator.Save) -> Saved | Progress:
     return Saved(number, notes=notes, warnings=placements.stranded_answers(review, lineage, plan))
 
 
+def _has_weights(state: State, intent: Intent, pin: Pin) -> bool:
+    """Whether these are the weights that were last asked for."""
+    last = intent.queued or intent.want
+    return last is not None and same_weights(state.live[last.generation].load.pin, pin)
+
+
 def undoes(state: State, lineage: int, plan: Plan, share: float | None = None) -> str:
     """What a load of the plan would take back of another operator's work, or empty text."""
     intent = state.intents.get(lineage, Intent())
     found = [f"withdraw the canary, generation {intent.canary.generation}"] if intent.canary else []
     added = {name for each in intent.wanted() for name in state.live[each.generation].added}
+    added &= set(intent.queued.ring_names) if intent.queued else added
     dropped = sorted(added.difference(ring.name for ring in plan.rings))
     if dropped and share is None:  # A canary drops none until `promote`, which asks then.
         found.append(f"drop {listed('ring', dropped)}, which an amendment added")
@@ -139,6 +148,7 @@ def examine(
     if same and request.label in ("", same.load.label):
         return lineage, same.load.plan, (), same
     plan, notes = placements.as_placed(review, lineage, request.plan)
+    notes += _change_of_precision(state, intent, request)
     if request.share is not None and plan.reload.strategy == "swap":
         raise RingserveError(NO_SWAP_FOR_CANARIES)
     if request.share is not None and not intent.want:
@@ -152,6 +162,23 @@ def examine(
     others = {(r.lineage, r.name): r for r in state.answering() if r.lineage != lineage}.values()
     check_fit(plan, request.pin, [*map(review.placed, running)], [*map(review.placed, others)])
     return lineage, plan, notes, None
+
+
+def _change_of_precision(state: State, intent: Intent, request: operator.Save) -> tuple[str, ...]:
+    """Note one that the plan does not ask for. Refuse it if not even the files have changed."""
+    last = intent.queued or intent.want
+    if last is None or request.plan.settings.get("precision", "auto") != "auto":
+        return ()
+    pin = state.live[last.generation].load.pin
+    old, new = precision(pin), precision(request.pin)
+    if old == new or not (old and new):
+        return ()
+    change = f"generation {last.generation} computes in {old}, and this load would in {new}"
+    cure = f'to keep {old}, write precision = "{old}" in the plan\'s [llama] table'
+    is_same = same_weights(pin, request.pin) and last.plan.settings == request.plan.settings
+    if is_same and not request.force:
+        raise RingserveError(f'{change}, so answers would change; {cure}, or else "{new}"')
+    return (f"the arithmetic changes from {old} to {new}, as config.json implies; {cure}",)
 
 
 def check_rings(plan: Plan) -> None:
@@ -204,6 +231,8 @@ def _join(review: Review, request: operator.Save, live: LiveLoad) -> Saved:
         )
     if live.held and request.share is not None:
         _set_share(review, request, live, request.share)
+    else:
+        _note_order(review, live, request.age_s)
     intent = review.state.intent(live)
     if intent.queued and not request.next:  # Asked for again, it is to wait no longer.
         plan, _ = placements.as_placed(review, live.lineage, intent.queued.written)
@@ -211,6 +240,10 @@ def _join(review: Review, request: operator.Save, live: LiveLoad) -> Saved:
         _supersede(review, live.lineage, intents.load(intent, target), live.generation)
     _note_join(review, request, live)
     return Saved(live.generation, joined=True)
+
+
+def _note_order(review: Review, live: LiveLoad, age_s: float = 0) -> None:
+    review.journal.intend(live.lineage, order.noted(review, review.state.intent(live), age_s))
 
 
 def _note_join(review: Review, request: Change, live: LiveLoad) -> None:
@@ -291,6 +324,7 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
         live = state.live[intent.good.generation]
         if request.if_generation != live.load.follows:
             models.guard(state, request, lineage)
+        _note_order(review, live)
         _note_join(review, request, live)
         return replace(saved_as, generation=live.generation, joined=True)
     models.guard(state, request, lineage)
@@ -305,7 +339,7 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
         review, replace(request, reason=reason), lineage, target, request.load_id, pin,
         rolls_back=origin.generation, notes=notes, label=earlier.load.label,
     )  # fmt: skip
-    _supersede(review, lineage, intents.roll_back(intent, target), number)
+    _supersede(review, lineage, order.noted(review, intents.roll_back(intent, target)), number)
     _keep_drains(review, lineage, target.plan.name)
     return replace(saved_as, warnings=placements.stranded_answers(review, lineage, target.plan))
 
@@ -323,7 +357,7 @@ def _earlier(state: State, request: operator.Rollback) -> tuple[int, LiveLoad]:
     lineage = models.chosen(state, request.model)
     if not request.model:
         models.check_no_other_has_ended(state, lineage)
-    if (earlier := way_back(state, lineage)) is None:
+    if (earlier := ways_back.default_load(state, lineage)) is None:
         raise RingserveError(
             "the journal has no earlier load that served, and was not rolled back or unloaded; "
             f"name a generation ({cure}), or load the plan from its file"
@@ -333,10 +367,6 @@ def _earlier(state: State, request: operator.Rollback) -> tuple[int, LiveLoad]:
             f"the name {earlier.model!r} of its earlier load is another model's now"
         )
     return lineage, earlier
-
-
-def way_back(state: State, lineage: int) -> LiveLoad | None:
-    return state.load(ways_back.default(state, state.intents.get(lineage, Intent())))
 
 
 def _origin(state: State, earlier: LiveLoad) -> LiveLoad:
@@ -372,11 +402,11 @@ def _check_rollback(state: State, lineage: int, plan: Plan, pin: Pin) -> None:
 def wanted(state: State, generation: int) -> LiveLoad:
     live = state.live.get(generation)
     if live is None or not state.is_wanted(live):
-        raise RingserveError(_ending(state, generation))
+        raise RingserveError(ending(state, generation))
     return live
 
 
-def _ending(state: State, generation: int) -> str:
+def ending(state: State, generation: int) -> str:
     """Why a generation will not become, or stay, the one that serves."""
     if live := state.live.get(generation):
         row, want = live.row(), state.intent(live).want
@@ -388,58 +418,6 @@ def _ending(state: State, generation: int) -> str:
     if row.state == "failed":
         return f"generation {generation} failed: {row.outcome}"
     return f"generation {generation} was {row.outcome or usual}"
-
-
-def wait(
-    review: Review, request: operator.Wait, outlooks: dict[int, Outlook]
-) -> Settled | Progress | Failure:
-    state, generation = review.state, request.generation
-    load = state.load(generation)
-    past = state.past.get(generation)
-    if load and load.undone and not (load.failed or request.goes_back):
-        return Failure(f"generation {generation}: {load.undone}", load.restores)
-    if load and request.plan and _is_overtaken(review, load, request.plan):
-        return Failure(f"generation {generation} has another plan now; see `ringserve history`")
-    if load and state.is_wanted(load):
-        outlook = outlooks.get(generation, Outlook())
-        if outlook.error:
-            return Failure(f"generation {generation}: {outlook.error}")
-        serving = outlook.serving if request.until == "serving" else None
-        return outlook.settled or serving or Progress(outlook.progress, outlook.load)
-    if load and state.is_queued(load):
-        ahead = state.intent(load).want
-        return Progress(f"waiting for generation {ahead and ahead.generation} to serve first")
-    row = load.row() if load else past.row if past else None
-    if row and row.complete and row.state != "failed" and row.outcome != UNLOADED:
-        return Settled(generation)
-    if load and not request.goes_back and (successor := _successor(state, load)):
-        return Settled(generation, superseded_by=successor)
-    hosts = [host for host, left in state.leftovers.items() if generation in left]
-    stopping = any(host in review.fleet.agents for host in hosts)
-    if stopping and not review.request.passed("stop", UNLOAD_WAIT_S):
-        return Progress("stopping its stages")
-    return Failure(_ending(state, generation), load.restores if load else 0)
-
-
-def _successor(state: State, load: LiveLoad) -> int:
-    """The later load that took over from one which served, or 0. A rollback rejects it instead."""
-    intent = state.intent(load)
-    is_rejected = load.failed or load.held or load.outcome.startswith(UNLOADED)
-    is_good = intent.good and intent.good.generation == load.generation
-    was_whole = is_good or all(ring.served for ring in load.planned())
-    if is_rejected or not (was_whole and load.has_served and intent.want):
-        return 0
-    later = intent.want.generation
-    return later if intent.rollback <= load.generation < later else 0
-
-
-def _is_overtaken(review: Review, load: LiveLoad, plan: Plan) -> bool:
-    """Whether an amendment has replaced the plan. A move since then only gets a note."""
-    own = [t for t in review.state.intent(load).wanted() if t.generation == load.generation]
-    target = own[0] if own else load.target
-    if not (own or load.complete) or plan == target.written:
-        return False
-    return not sameness.has_plan(review, load.lineage, target, plan)
 
 
 def share(review: Review, request: operator.Share, begun: bool) -> Saved | Progress:
@@ -481,7 +459,7 @@ def promote(review: Review, request: operator.Promote) -> Saved | Progress:
                 raise RingserveError(f"{ring.id} stays held: {verdict.problem}")
             if verdict.problem:
                 return Progress(f"{ring.id}: {verdict.problem}")
-        review.journal.intend(live.lineage, intents.promote(intent))
+        review.journal.intend(live.lineage, order.noted(review, intents.promote(intent)))
         note(review, request, "promote", live.generation)
     try_again(review, live, changed=was_held)
     return Saved(live.generation)
@@ -493,7 +471,7 @@ def abort(review: Review, request: operator.Abort) -> Unloaded | Progress:
     if live is None:
         past = state.past.get(request.generation)
         if past is None or past.row.share is None:
-            raise RingserveError(_ending(state, request.generation))
+            raise RingserveError(ending(state, request.generation))
         return _unloaded(review, request.generation)
     if not live.held:
         raise RingserveError(f"generation {live.generation} is not held; unload it, or roll back")

@@ -6,14 +6,11 @@ from msgspec.structs import replace
 
 from ringserve.loader import models
 from ringserve.loader.journal.intent import Intent, Target
-from ringserve.loader.journal.spares import Spares
-from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review
-from ringserve.loader.rollout import amendments, sameness
-from ringserve.loader.rollout.loads import saved_with, undoes, way_back
+from ringserve.loader.rollout import amendments, following, sameness, ways_back
+from ringserve.loader.rollout.loads import saved_with, undoes
 from ringserve.protocol import operator
 from ringserve.protocol.plan.diff import swap_stops_all
-from ringserve.protocol.plan.schema import Plan, Ring
 from ringserve.system.errors import RingserveError
 
 
@@ -33,8 +30,8 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
         lineage = models.chosen(state, request.model)
         intent = state.intents.get(lineage, Intent())
         if request.which == "previous":
-            load = way_back(state, lineage)
-        elif target := intent.newest if request.which == "newest" else intent.layout or intent.want:
+            load = ways_back.default_load(state, lineage)
+        elif target := _target(intent, request):
             load = state.load(target.generation)
         elif serving := state.answering(lineage):  # It was given up, with nothing in its place.
             load = state.live[serving[-1].id.generation]
@@ -42,7 +39,7 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
         return operator.Fetched(None, tuple(names))
     target = target or load.target
     moved = {ring.name: ring.id.placement for ring in load.planned() if ring.id.placement}
-    fetched = replace(load.load, plan=_with_freed_hosts(state, target), placements=moved)
+    fetched = replace(load.load, plan=following.as_written(state, target), placements=moved)
     if request.compared is None:
         return operator.Fetched(fetched, tuple(names))
     plan, pin = request.compared
@@ -57,16 +54,7 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
     return operator.Fetched(fetched, tuple(names), joins, stops_all, undone, amends)
 
 
-def _with_freed_hosts(state: State, target: Target) -> Plan:
-    """A plan on today's hosts names those that were given up as standbys, or it would lose them."""
-    live, spares = state.live.get(target.generation), Spares(state)
-    named = {name: spares.planned(ring) for name, ring in live.standing().items()} if live else {}
-
-    def extended(ring: Ring) -> Ring:
-        freed = (host for host in named.get(ring.name, ()) if host in state.given_up)
-        return replace(ring, standby=tuple(dict.fromkeys((*ring.standby, *freed))))
-
-    plan = target.plan
-    return (
-        replace(plan, rings=tuple(map(extended, plan.rings))) if plan.limits.spare_after_s else plan
-    )
+def _target(intent: Intent, request: operator.GetLoad) -> Target | None:
+    if request.which == "newest":
+        return intent.newest
+    return following.last_asked(intent) if request.last_asked else intent.layout or intent.want

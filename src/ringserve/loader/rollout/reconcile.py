@@ -105,9 +105,12 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Mapping[int, Checks
         return Advance(going, RingState.DRAINING)
     if any(ring.in_service and ring.generation >= intent.rollback > intent.floor for ring in rings):
         return replace(intent, floor=intent.rollback)
+    is_under_way = False
     for target in intent.wanted():
         rollout = _Rollout(intent, target, rings, room, checks[target.generation])
         step = rollout.step()
+        if target is intent.want:
+            is_under_way = rollout.is_under_way()
         if rollout.checks.failed():
             # With nothing to go back to, the rings that serve are the best that there is.
             if target is intent.want and not intent.good and rollout.within(RingState.SERVING):
@@ -120,7 +123,7 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Mapping[int, Checks
                 return FailCanary()
         if step:
             return step
-    return StartNext(intent.queued) if intent.queued and not intent.under_way else None
+    return StartNext(intent.queued) if intent.queued and not is_under_way else None
 
 
 def _fall_back(intent: Intent, rings: Sequence[Seen]) -> FallBack:
@@ -169,6 +172,16 @@ class _Rollout:
 
     def within(self, state: RingState) -> list[Seen]:
         return [ring for ring in self.own if ring.state == state]
+
+    def is_under_way(self) -> bool:
+        """Whether a queued load must wait for this target. Call it after `step`.
+
+        A rollback or a way back never gives up, so it holds the queue only until its checks fail.
+        """
+        if self.pending or any(ring.moving for ring in self.own):
+            return True
+        coming = [r for r in self.own if r.state < RingState.SERVING and not r.drained]
+        return bool(coming) and not self.checks.failed()
 
     def step(self) -> Step | None:
         ready = [ring for ring in self.within(RingState.PLACING) if self.checks.proven(ring)]

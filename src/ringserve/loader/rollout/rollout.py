@@ -12,7 +12,7 @@ from ringserve.loader.journal import generations, records
 from ringserve.loader.journal import intent as intents
 from ringserve.loader.journal.intent import Intent, Target
 from ringserve.loader.review import Review
-from ringserve.loader.rollout import ways_back
+from ringserve.loader.rollout import following, ways_back
 from ringserve.loader.rollout.checks import LoadChecks, has_stopped
 from ringserve.loader.rollout.reconcile import (
     Add,
@@ -85,15 +85,16 @@ def _take(review: Review, lineage: int, step: Step, checks: Mapping[int, LoadChe
 
 
 def _start_next(review: Review, lineage: int, target: Target) -> None:
-    """Start the queued load. Place it afresh, since stages may have moved while it waited."""
+    """Start the queued load. Place it afresh, since the plan may have changed while it waited."""
     journal, intent = review.journal, review.state.intents[lineage]
     try:
-        plan, _ = placements.as_placed(review, lineage, target.written)
+        written = following.at_start(review.state, intent, target)
+        plan, _ = placements.as_placed(review, lineage, written)
     except RingserveError as error:
-        journal.write(records.LoadStopped(target.generation, f"cancelled, since {error}"))
+        journal.write(records.LoadStopped(target.generation, str(error), failed=True))
         journal.intend(lineage, replace(intent, queued=None))
     else:
-        journal.intend(lineage, intents.load(intent, replace(target, plan=plan)))
+        journal.intend(lineage, intents.load(intent, replace(target, plan=plan, written=written)))
 
 
 def _fall_back(

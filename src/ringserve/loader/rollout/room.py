@@ -36,6 +36,8 @@ class Seen:
     """It has not been healthy for longer than a pause or a restart takes."""
     cramped: bool = False
     """A stage of it waits for other generations to give up device memory."""
+    moving: bool = False
+    """An operator's move of its stages has yet to end."""
     placed: Placed | None = field(default=None, compare=False)
 
     @property

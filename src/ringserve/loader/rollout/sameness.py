@@ -46,7 +46,7 @@ def _has_pin(live: LiveLoad, pin: Pin) -> bool:
 
 
 def _is_being_moved(live: LiveLoad) -> bool:
-    return any(ring.move and not ring.move.automatic for ring in live.standing().values())
+    return any(ring.is_being_moved for ring in live.standing().values())
 
 
 def has_plan(review: Review, lineage: int, target: Target, plan: Plan) -> bool:

@@ -1,29 +1,31 @@
 """Who fetches what from whom, and which weights nodes must keep.
 
 - A host needs its stages' layers and those that it stages, and a standby all. A gateway needs none.
-- The weights for a rollback stay shared out as they were last placed, so a late copy is still made.
+- The weights for a rollback are shared out on the hosts that it would use today: see `copies`.
+- A queued load is fetched only once it starts. Its hosts get its URL's credentials at once, since a
+  loader that restarts has lost them.
 - The hosts that need the same pieces form a chain, in which each passes them to the next.
 - Hosts that carry no rows come first. So with a standby, a ring's own hosts send no weights.
 - A halted loader shares out only the model that `recover --plan` is about to load.
 """
 
 from bisect import bisect_left
-from collections.abc import Collection
+from collections.abc import Iterator
 
-from msgspec import UNSET, msgpack
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ringserve.backends.inventory import Inventory
 from ringserve.loader.fleet import Node
-from ringserve.loader.journal.generations import MAX_PLANS_BYTES
 from ringserve.loader.journal.intent import Target
 from ringserve.loader.journal.live import LiveLoad, LiveRing
 from ringserve.loader.journal.recovery import NOT_HALTED
 from ringserve.loader.journal.state import State
 from ringserve.loader.review import NAMES_SHOWN, Review, placement_s
-from ringserve.loader.rollout import fetching, loads, staging
+from ringserve.loader.rollout import copies, fetching, staging
 from ringserve.protocol.control import Load, RingState
 from ringserve.protocol.operator import Done, Prefetch, Progress
+from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.plan.url import has_credentials
 from ringserve.protocol.signing import Signer
 from ringserve.protocol.weights import Route, Share, Shares
@@ -35,44 +37,34 @@ HOLDERS = 16
 """How many hosts with the model's folder a node is told of, unless those have failed it."""
 
 
-def layers_by_host(
-    live: LiveLoad, busy: Collection[str] = (), *, is_way_back: bool = False
-) -> dict[str, set[int]]:
-    needs: dict[str, set[int]] = {}
-    rings = live.within(RingState.WAITING, RingState.DRAINING)
-    rings += live.planned() if is_way_back else ()
-    for ring in rings:
-        for placed in ring.ring, ring.incoming, ring.outgoing.ring if ring.outgoing else None:
-            for stage in placed.stages if placed else ():
-                needs.setdefault(stage.host, set()).update(stage.layers)
-    for host in (host for ring in rings for host in ring.ring.standby if host not in busy):
-        needs.setdefault(host, set(range(live.load.pin.layers)))
-    return needs
-
-
-def _shared(state: State, backs: dict[int, LiveLoad]) -> list[LiveLoad]:
-    """The loads to share out: the rollbacks' weights that fit in a message, then the live loads."""
-    shared = list(state.live.values())
-    room = MAX_PLANS_BYTES - len(msgpack.encode([each.load.pin for each in shared]))
-    for back in backs.values():
-        pins = [each.load.pin for each in shared if each.lineage == back.lineage]
-        if pins and back.load.pin not in pins:
-            room -= len(msgpack.encode(back.load.pin))
-            shared[:0] = [back] if room >= 0 else []
-    return shared
+def _placements(live: LiveLoad) -> Iterator[Ring]:
+    for ring in live.within(RingState.WAITING, RingState.DRAINING):
+        yield ring.ring
+        for other in filter(None, (ring.incoming, ring.outgoing.ring if ring.outgoing else None)):
+            yield replace(other, standby=())
 
 
 def _needs(state: State, backs: dict[int, LiveLoad]) -> dict[int, dict[str, set[int]]]:
     """The layers that each host needs, by generation."""
-    needs = {
-        n: layers_by_host(live, state.hosts_of_others(live.lineage), is_way_back=n in backs)
-        for n, live in (backs | state.live).items()
-    }
+    needs = {}
+    for number, live in (backs | state.live).items():
+        is_back = number in backs and not state.is_wanted(live)
+        rings = *_placements(live), *(copies.rings_today(state, live) if is_back else ())
+        busy = state.hosts_of_others(live.lineage)
+        needs[number] = copies.layers_by_host(rings, live.load.pin.layers, busy)
     for host, stagings in staging.by_host(state).items():
         for each in stagings:
             layers = (range(first, last + 1) for first, last in each.slices)
             needs[each.load.generation].setdefault(host, set()).update(*layers)
     return needs
+
+
+def _hosts_if_queued(state: State, live: LiveLoad) -> set[str]:
+    if not state.is_queued(live):
+        return set()
+    want = state.intent(live).want
+    rings = live.target.plan.rings + (want.plan.rings if want and live.target.follows else ())
+    return {host for ring in rings for host in ring.hosts + ring.standby}
 
 
 class _Chains:
@@ -91,6 +83,7 @@ class _Chains:
         agents = review.fleet.agents
         self._load = live.load
         self._private_url = review.private_urls.get(live.load.plan.model, "")
+        self._heirs = _hosts_if_queued(review.state, live)
         self._layers = {host: frozenset(layers) for host, layers in needs.items()}
         # A host with a folder and no stages is there to be the source.
         self._holders = sorted(holders(review, live.generation), key=self._layers.__contains__)
@@ -121,7 +114,9 @@ class _Chains:
         load = self._load
         is_host = node.role == "agent"
         layers = self._layers.get(node.name) if is_host else frozenset[int]()
-        if layers is None:
+        if is_host and node.name in self._heirs:
+            return replace(self.offer(), private_url=self._private_url)
+        if layers is None or self._heirs:
             return self.offer()
         grant = self._signer.grant(node.role, node.name, self._digest, layers)
         if node.has_fetched(load.generation):
@@ -159,13 +154,6 @@ def holders(review: Review, generation: int) -> list[str]:
     return sorted(host for host, report in reports if report and report.has_folder)
 
 
-def _ways_back(state: State) -> dict[int, LiveLoad]:
-    """What `rollback` would load now, and once a load under way has failed or been aborted."""
-    found = [loads.way_back(state, lineage) for lineage in state.intents]
-    found += (state.load(intent.previous) for intent in state.intents.values())
-    return {each.generation: each for each in found if each}
-
-
 def _unfinished(state: State) -> frozenset[str]:
     """The inventory of each model's newest load, if that has failed."""
     newest = {live.model: live for _, live in sorted((state.recent | state.live).items())}
@@ -192,7 +180,7 @@ class Sharing:
         if basis == self._basis:
             return []
         self._basis = basis
-        backs = _ways_back(state)
+        backs = copies.kept(state)
         kept = [live.load for live in (backs | state.live).values()]
         keep = frozenset(e.pin.inventory.digest() for e in kept if e.pin.inventory is not UNSET)
         before, self._addresses = self._addresses, dict(state.agents)
@@ -202,7 +190,7 @@ class Sharing:
         needs = _needs(state, backs)
         chains = [
             _Chains(review, live, parts, needs[live.generation], self.signer)
-            for live in _shared(state, backs)
+            for live in (*copies.shareable(state, backs)[0], *state.live.values())
             if (parts := live.load.pin.inventory) is not UNSET
         ]
         return self._news(review, chains, keep, has_moved=has_moved)
@@ -223,7 +211,7 @@ class Sharing:
         for ring in plan.rings:
             ring_id = load.ring_id(ring.name)
             live.rings[ring.name] = LiveRing(ring_id, ring, ring.hosts, plan.name, 0)
-        layers = layers_by_host(live)
+        layers = copies.layers_by_host(plan.rings, pin.layers)
         chains = [_Chains(review, live, pin.inventory, layers, self.signer)]
         review.messages += self._news(review, chains, frozenset([pin.inventory.digest()]))
         nodes = [n for n in review.fleet.joined() if n.role == "gateway" or n.name in layers]

@@ -68,6 +68,10 @@ def default(state: State, intent: Intent) -> int:
     return intents.way_back(intent)
 
 
+def default_load(state: State, lineage: int) -> LiveLoad | None:
+    return state.load(default(state, state.intents.get(lineage, Intent())))
+
+
 def after_outcome(state: State, before: Intent, after: Intent) -> Intent:
     """A load that changes only the plan keeps that default, whether it settles or fails.
 

@@ -4,19 +4,16 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import chain, pairwise
 
-from msgspec.structs import replace
-
-from ringserve.loader.failover import moves
 from ringserve.loader.journal import records
 from ringserve.loader.journal.live import LiveLoad, LiveRing
 from ringserve.loader.journal.state import State
 from ringserve.loader.review import STOP_S, Review, listed
-from ringserve.loader.rollout import fetching, trials
+from ringserve.loader.rollout import trials
 from ringserve.loader.rollout.checks import LoadChecks, only_drained
 from ringserve.loader.rollout.retirement import WAIT_S, WAITS, unfenced_gateways, witnesses
 from ringserve.loader.status.progress import lacks_room, progress
 from ringserve.protocol.control import RingState
-from ringserve.protocol.operator import LoadProgress, LoadRow, Settled
+from ringserve.protocol.operator import LoadProgress, LoadRow
 
 
 @dataclass(frozen=True)
@@ -25,10 +22,10 @@ class Outlook:
 
     progress: str = ""
     error: str = ""
-    settled: Settled | None = None
     load: LoadProgress | None = None
-    serving: Settled | None = None
-    """For a command that does not wait for the older generations to end."""
+    has_taken_over: bool = False
+    """It answers and cannot fail now, and the rings that it replaces are draining."""
+    is_done: bool = False
 
 
 def outlook(checks: LoadChecks) -> Outlook:
@@ -56,30 +53,19 @@ def outlook(checks: LoadChecks) -> Outlook:
     if not under_way:
         review.phases.pop(live.generation, None)
         review.deadlines("progress", live.generation).keep_only()
-    missing = tuple(ring.name for ring in dead)
-    unconfirmed = tuple(sorted(_hosts_with_leftovers(state, live)))
-    notes = _notes(review, live)
-    settled = Settled(live.generation, live.held, missing, unconfirmed, drained, notes)
     if not (checks.waits or checks.error):
-        return Outlook(settled=settled)
+        return Outlook(is_done=True)
     text = "; ".join([f"{len(serving)} of {len(rings)} rings serve", *checks.waits[:1]])
     # While the change can fail, only the reconciler may say that it has, and it then ends it.
     error = "" if checks.can_fail else checks.error
-    early = replace(settled, unconfirmed_hosts=()) if _takes_all(checks, going) else None
-    return Outlook(text, error, None, progress(checks, going) if under_way else None, early)
+    stays = any(ring.state < RingState.DRAINING for ring in going)
+    answers = any(map(review.fleet.healthy, serving)) and not (live.held or checks.can_fail)
+    return Outlook(
+        text, error, progress(checks, going) if under_way else None, answers and not stays
+    )
 
 
-def _takes_all(checks: LoadChecks, going: list[LiveRing]) -> bool:
-    """Whether every gateway in contact gives new conversations this load, which cannot fail now."""
-    live, fleet = checks.live, checks.fleet
-    if live.held or checks.can_fail or any(ring.state < RingState.DRAINING for ring in going):
-        return False
-    serving = live.within(RingState.SERVING)
-    last = max([live.sequence, *(ring.sequence for ring in serving + going)])
-    return any(map(fleet.healthy, serving)) and not fleet.gateways_behind(last)
-
-
-def _is_same_model(one: LiveLoad | LiveRing, other: LiveLoad) -> bool:
+def is_same_model(one: LiveLoad | LiveRing, other: LiveLoad) -> bool:
     """Compare by lineage or by name, since a name can pass to a new model while the old drains."""
     return one.lineage == other.lineage or one.model == other.model
 
@@ -87,7 +73,7 @@ def _is_same_model(one: LiveLoad | LiveRing, other: LiveLoad) -> bool:
 def _going(state: State, live: LiveLoad) -> list[LiveRing]:
     """The rings that must be retired before the load is done. A canary replaces only its own."""
     own = {ring.id for ring in live.planned()}
-    loads = [each for each in state.live.values() if _is_same_model(each, live)]
+    loads = [each for each in state.live.values() if is_same_model(each, live)]
     loads = [live] if live.held else [e for e in loads if e is live or not state.is_wanted(e)]
     rings = (ring for each in loads for ring in each.within(RingState.WAITING, RingState.DRAINING))
     return [ring for ring in rings if ring.id not in own]
@@ -124,7 +110,7 @@ def _complete(checks: LoadChecks) -> None:
     for low, high in pairwise([0, *kept]):
         review.journal.retire_generations(low + 1, high - 1)
     for (generation, _), ring in state.unsilenced.items():
-        if generation != live.generation and _is_same_model(ring, live):
+        if generation != live.generation and is_same_model(ring, live):
             gateways = listed("gateway", unfenced_gateways(review, ring))
             why = f"{ring.id} is retired but may still answer: it needs word from {gateways}"
             if hosts := witnesses(ring):
@@ -165,13 +151,13 @@ def _absent_since_recovery(review: Review, live: LiveLoad) -> list[str]:
 
 def _await_stops(checks: LoadChecks) -> None:
     review, live = checks.review, checks.live
-    hosts = _hosts_with_leftovers(review.state, live)
+    hosts = hosts_with_leftovers(review.state, live)
     stopping = [host for host in hosts if host in review.fleet.agents]
     if stopping and checks.obstacle_s("stop") < STOP_S:
         checks.waits.append(f"waiting for {listed('host', stopping)} to stop the old stages")
 
 
-def _hosts_with_leftovers(state: State, live: LiveLoad) -> list[str]:
+def hosts_with_leftovers(state: State, live: LiveLoad) -> list[str]:
     """The hosts that may still have retired stages, but for those of other live models."""
     others = {each.lineage for each in state.live.values()} - {live.lineage}
 
@@ -180,19 +166,3 @@ def _hosts_with_leftovers(state: State, live: LiveLoad) -> list[str]:
         return load is None or load.lineage not in others
 
     return [host for host, left in state.leftovers.items() if any(map(is_own, left))]
-
-
-def _notes(review: Review, live: LiveLoad) -> tuple[str, ...]:
-    notes = []
-    if not review.fleet.gateways:
-        notes.append("no gateway is in contact, so no chat has been tried")
-    for ring in live.planned():
-        if ring.first_hosts != ring.ring.stage_hosts:
-            moved = ring.ring.placed_on(ring.first_hosts).substitutions(ring.ring.stage_hosts)
-            notes.append(f"stages of ring {ring.name} have moved {moves.described(moved)}")
-    if checks := review.standby_checks.get(live.generation):
-        if unchecked := review.fleet.silent(sorted(checks.idle)) + checks.verifying:
-            notes.append(f"{listed('standby', unchecked)} has not verified the weights yet")
-        for host, failure in (checks.failed_dials | checks.faults).items():
-            notes.append(f"standby {host} could not take over: {failure}")
-    return (*notes, *fetching.uncopied(review, live.generation))

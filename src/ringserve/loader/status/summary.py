@@ -12,7 +12,7 @@ from ringserve.loader.fleet import UNSIGNED, Fleet
 from ringserve.loader.journal.live import LiveLoad, LiveRing
 from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review, listed, place, trouble
-from ringserve.loader.rollout import fetching
+from ringserve.loader.rollout import copies, fetching
 from ringserve.loader.status import api_keys, symptoms, troubles
 from ringserve.loader.status.outlook import Outlook
 from ringserve.protocol.control import BY_LOADER, SILENT_S, RingState
@@ -323,7 +323,7 @@ def _why_none_answers(review: Review, lineage: int) -> str:
 
 
 def _notes(review: Review) -> Iterator[Problem]:
-    """Failed loads and amendments that left nothing behind. They are notes, and not problems."""
+    """Failures that left nothing behind, and weights that a rollback would lack."""
     state = review.state
     loads = sorted((state.recent | state.live).items())
     for latest in {load.model: load for _, load in loads if load.load.by != BY_LOADER}.values():
@@ -335,6 +335,8 @@ def _notes(review: Review) -> Iterator[Problem]:
         if live.undone and state.is_wanted(live):
             text = f"the last amendment of generation {live.generation} was undone: {live.undone}"
             yield Problem("load_failed", text)
+    for text in copies.warnings(review, state.intents):
+        yield Problem("rollback_uncopied", text)
 
 
 def _failure(live: LiveLoad) -> Problem:
@@ -371,6 +373,7 @@ def _node_problems(review: Review) -> Iterator[Problem]:
     for role, name in fleet.unsigned:
         yield Problem("unsigned_news", f"{role} {name} {UNSIGNED}")
     versions: dict[str, list[str]] = {}
+    in_use = {live.lineage for live in state.live.values()}
     for node in fleet.joined():
         name = node.hello.name
         if node.hello.software != __version__:
@@ -378,7 +381,8 @@ def _node_problems(review: Review) -> Iterator[Problem]:
         if node.as_agent.problem:
             yield Problem("host_problem", f"host {name}: {node.as_agent.problem}")
         for fetch in node.fetching.values():
-            if fetch.error:
+            load = state.load(fetch.generation)
+            if fetch.error and not (load and load.lineage not in in_use):
                 yield Problem("fetch_failing", fetching.failure(node, fetch), name)
         for generation, error in node.as_gateway.unready.items():
             if error:

@@ -189,8 +189,8 @@ class Replay:
             placed.append(replace(running.ring, standby=ring.standby) if running else ring)
             written.append(placed[-1].placed_on(running.first_hosts) if running else ring)
         release = source.target.release if source else load.rolls_back or load.generation
-        plans = (replace(load.plan, rings=tuple(rings)) for rings in (placed, written))
-        return Target(load.generation, release, *plans)
+        now, then = (replace(load.plan, rings=tuple(rings)) for rings in (placed, written))
+        return Target(load.generation, release, now, then)
 
     def _recall(self, past: _Recalled) -> None:
         state = self._state
@@ -300,8 +300,8 @@ def _has_stopped(live: LiveLoad) -> bool:
 def _served_part(live: LiveLoad) -> Target:
     """A load that was stopped part way is wanted on the rings that came to serve."""
     served = {ring.name for ring in live.planned() if ring.served}
-    plans = (
+    placed, written = (
         replace(plan, rings=tuple(ring for ring in plan.rings if ring.name in served) or plan.rings)
         for plan in (live.target.plan, live.target.written)
     )
-    return Target(live.generation, live.target.release, *plans)
+    return Target(live.generation, live.target.release, placed, written)

@@ -1,0 +1,137 @@
+"""A load of weights alone gets the plan that is wanted, and calls take effect in their order."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.protocol import operator as op
+from ringserve.protocol.plan.schema import Limits
+from tests.loader.disks import WithDisks
+from tests.loader.scenes import PAIR, begin, serving
+from tests.loader.world import PIN, plan, why
+
+FIRST = plan("a", PAIR)
+MOVED = replace(plan("a", {"east": "h3 h4"}, place_s=10), limits=Limits(sessions=64))
+
+
+@pytest.fixture
+def world():
+    world = WithDisks()
+    assert world.load(FIRST) == op.Settled(1)
+    world.run(40)
+    return world
+
+
+def sessions(world):
+    return world.ask(op.GetLoad("today")).load.plan.limits.sessions
+
+
+def finish(world, saved):
+    for node in world.nodes.values():
+        node.slow_starts.clear()
+    assert world.ask(op.Wait(saved.generation)).generation == saved.generation
+
+
+@pytest.mark.parametrize("queued", [False, True])
+@pytest.mark.parametrize("has_settled", [False, True])
+def test_a_checkpoint_keeps_the_plan_that_an_operator_loaded_meanwhile(world, queued, has_settled):
+    world["h3"].slow_starts.update(() if has_settled else "a")
+    begin(world, MOVED)
+    finish(world, world.ship("b", FIRST, next=queued, age_s=30))
+    assert (serving(world), sessions(world)) == ({("b", "h3", "h4")}, 64)
+
+
+def test_a_queued_checkpoint_does_not_bring_back_a_plan_that_has_failed(world):
+    world["h3"].slow_starts.add("a")
+    begin(world, MOVED)
+    saved = world.ship("b", FIRST, next=True)
+    world.restart()
+    assert world.ask(op.Wait(saved.generation)) == op.Settled(3)
+    assert (serving(world), sessions(world)) == ({("b", "h1", "h2")}, 4096)
+
+
+def test_a_checkpoint_that_displaces_a_queued_plan_brings_it_into_force(world):
+    world["h1"].slow_starts.add("b")
+    world.ship("b", FIRST)
+    begin(world, replace(MOVED, model="b"), next=True)
+    world.ship("c", FIRST, next=True)
+    finish(world, world.ship("d", FIRST, next=True))
+    assert (serving(world), sessions(world)) == ({("d", "h3", "h4")}, 64)
+
+
+@pytest.mark.parametrize("queued", [False, True])
+@pytest.mark.parametrize(
+    "change", [op.Replace("h2", "h3"), op.Amend(plan("a", {"east": "h1 h3"}), PIN)]
+)
+def test_a_checkpoint_waits_for_a_move_and_then_keeps_it(world, queued, change):
+    world["h3"].slow_starts.add("a")
+    moving = world.begin(change)
+    world.run(1)
+    saving = world.begin(op.Save(999, plan("b", PAIR), PIN, follows="plan", next=queued))
+    world.run(3)
+    world["h3"].slow_starts.clear()
+    finish(world, world.answer(saving))
+    assert not isinstance(world.answer(moving), op.Failure)
+    assert serving(world) == {("b", "h1", "h3")}
+
+
+def test_a_queued_load_that_keeps_the_hosts_takes_those_of_the_load_before_it(world):
+    world["h3"].slow_starts.add("a")
+    begin(world, MOVED)
+    finish(world, world.save(plan("b", PAIR), next=True, follows="hosts"))
+    assert (serving(world), sessions(world)) == ({("b", "h3", "h4")}, 4096)
+
+
+def test_limits_can_be_amended_while_a_checkpoint_waits(world):
+    world["h1"].slow_starts.add("b")
+    world.ship("b", FIRST)
+    saved = world.ship("c", FIRST, next=True)
+    assert world.ask(op.Amend(replace(FIRST, model="b", limits=MOVED.limits), PIN)) == op.Saved(2)
+    finish(world, saved)
+    assert (serving(world), sessions(world)) == ({("c", "h1", "h2")}, 64)
+
+
+def test_an_amendment_of_the_folder_alone_keeps_a_replace(world):
+    world.ask(op.Replace("h2", "h3"))
+    assert world.ask(op.Amend(FIRST, PIN, only_folder=True)).joined
+    assert serving(world) == {("a", "h1", "h3")}
+
+
+def test_weights_that_were_read_under_other_settings_are_refused_or_fail(world):
+    other = replace(MOVED, settings={"precision": "float32"})
+    world["h3"].slow_starts.add("a")
+    begin(world, other)
+    assert "settings have changed" in why(world.ship("b", FIRST, next=True))
+    saved = world.ship("b", other, next=True)
+    assert "settings have changed" in why(world.ask(op.Wait(saved.generation)))
+    assert world.states() == {1: "serving", 2: "failed", 3: "failed"}
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("later", ["load", "join", "rollback"])
+def test_a_call_that_a_later_one_has_overtaken_is_refused(world, later, restarts):
+    finish(world, world.ship("b", FIRST))
+    world.run(20)
+    finish(
+        world,
+        world.roll_back() if later == "rollback" else world.ship("cb"[later == "join"], FIRST),
+    )
+    before = serving(world)
+    if restarts:
+        world.restart()
+        world.run(3)
+    assert "a later call" in why(world.ship("z", FIRST, age_s=15, next=True, force=True))
+    assert "a later call" in why(world.save(plan("z", PAIR), age_s=15))
+    assert serving(world) == before
+
+
+def test_a_call_is_not_refused_for_an_earlier_one_that_was_saved_while_it_read(world):
+    world.ship("b", FIRST, age_s=30)
+    finish(world, world.ship("c", FIRST, age_s=20))
+    assert serving(world) == {("c", "h1", "h2")}
+
+
+def test_a_leader_whose_clock_was_ahead_does_not_lock_out_later_calls(world):
+    world.clock_error_s = -3600
+    world.restart()
+    world.run(5)
+    assert world.ship("b", FIRST, age_s=2).generation == 2
