@@ -7,6 +7,7 @@ from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
+from apsw import SQLITE_TRACE_STMT
 
 from ringserve.protocol.usage import Query
 from ringserve.system import sql_worker
@@ -26,7 +27,7 @@ def test_a_ledger_that_does_not_answer_is_named_in_status_and_to_the_command(sto
             assert await world.usage() == (5, "")
             with monkeypatch.context() as patch:
                 patch.setattr(sql_worker, "GIVE_UP_S", 0.1)
-                ledger._cache.db._connection.set_trace_callback(lambda _: thawed.wait())
+                ledger._cache.db._connection.trace_v2(SQLITE_TRACE_STMT, lambda _: thawed.wait())
                 try:
                     await until(lambda: "has not answered" in ledger.problem)
                     with pytest.raises(RingserveError, match="has not answered"):

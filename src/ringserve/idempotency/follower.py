@@ -12,10 +12,12 @@ from ringserve.idempotency.table import Applied, KeyTable
 from ringserve.log.errors import StoreError
 from ringserve.log.reader import Reader
 from ringserve.log.records import STREAMS, Record
+from ringserve.system import clock
 from ringserve.system.sql_worker import Worker
 
 FOLLOW_S = 1.0
 """A standby's table lags by about this much."""
+SAVE_S = 10.0
 
 
 class KeyFollower:
@@ -29,11 +31,15 @@ class KeyFollower:
 
     async def run(self) -> NoReturn:
         with closing(self._worker):
+            saved_at = clock.now()
             while True:
                 await asyncio.sleep(FOLLOW_S)
                 with suppress(StoreError):  # A leader meets the same error, and reports it.
                     async with self._lock:
                         await self._apply_pages(await self._worker.call(self._table.applied))
+                    if clock.now() >= saved_at + SAVE_S:
+                        saved_at = clock.now()
+                        await self._worker.call(self._table.save)
 
     async def look_up(
         self, requests: Collection[bytes], newest: Record | None

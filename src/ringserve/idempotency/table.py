@@ -1,12 +1,11 @@
 """A loader's own table of keys, in SQLite. Every call blocks, so keep it on one thread.
 
 The file is only a cache of the log's stream of keys. It names the last record that it has applied,
-so it needs no sync of its own. A damaged file is deleted, and is then built again from the log.
+so it is saved only now and then. A damaged file is deleted, and is then built again from the log.
 """
 
-import sqlite3
 from collections.abc import Collection, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -14,21 +13,20 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from ringserve.idempotency.rules import RETENTION_S, Batch, Key
-from ringserve.log.errors import StoreError
+from ringserve.log.errors import DamagedError, StoreError
 from ringserve.log.records import Record
 from ringserve.protocol.position import Position
+from ringserve.system.sql import Database, FileGoneError
+from ringserve.system.sql_cache import CacheFile
 
-FILE_NAME = "idempotency.sqlite"
+NAME = "idempotency"
+FILE_NAME = f"{NAME}.sqlite"
 SETUP = """
-    PRAGMA locking_mode = EXCLUSIVE;
-    PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = NORMAL;
-    PRAGMA cache_size = -65536;
-    PRAGMA wal_autocheckpoint = 8192;
     CREATE TABLE IF NOT EXISTS applied (one INTEGER PRIMARY KEY, state BLOB);
     CREATE TABLE IF NOT EXISTS keys (request BLOB PRIMARY KEY, clock REAL, key BLOB) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS minutes (minute INTEGER PRIMARY KEY, first_record INTEGER);
 """
+MAX_UNSAVED_KEYS = 8192
 SWEEP_FACTOR = 4
 """So many rows are checked for expiry for each one that is written."""
 IDLE_SWEEP_ROWS = 20_000
@@ -57,8 +55,8 @@ class KeyTable:
     """Each call may raise `StoreError`, and may be tried again."""
 
     def __init__(self, state_dir: Path) -> None:
-        self._path = state_dir / FILE_NAME
-        self._connection: sqlite3.Connection | None = None
+        self._file = CacheFile(state_dir, NAME, is_lazy=True)
+        self._unsaved_keys = 0
 
     def applied(self) -> Applied:
         with self._transaction() as database:
@@ -81,9 +79,9 @@ class KeyTable:
                 return applied
             keys = {key.request: key for _, batch in batches for key in batch.keys}
             rows = ((request, key.clock, _encode(key)) for request, key in sorted(keys.items()))
-            database.executemany("REPLACE INTO keys VALUES (?, ?, ?)", rows)
+            database.execute_many("REPLACE INTO keys VALUES (?, ?, ?)", rows)
             minutes = ((int(batch.clock // 60), record.index) for record, batch in batches)
-            database.executemany("INSERT OR IGNORE INTO minutes VALUES (?, ?)", minutes)
+            database.execute_many("INSERT OR IGNORE INTO minutes VALUES (?, ?)", minutes)
             record, last = batches[-1]
             oldest = last.clock - RETENTION_S
             count = SWEEP_FACTOR * len(keys) or IDLE_SWEEP_ROWS
@@ -94,42 +92,44 @@ class KeyTable:
                 _sweep(database, applied.swept_to, count, oldest),
             )
             database.execute("REPLACE INTO applied VALUES (1, ?)", (_encode(applied),))
-            return applied
+        self._unsaved_keys += len(keys)
+        if self._unsaved_keys >= MAX_UNSAVED_KEYS:
+            self.save()
+        return applied
+
+    def save(self) -> None:
+        self._unsaved_keys = 0
+        with self._rebuilding():
+            self._file.save()
 
     def delete(self) -> None:
-        self.close()
-        try:
-            for path in self._path.with_name(f"{FILE_NAME}-wal"), self._path:
-                path.unlink(missing_ok=True)
-        except OSError as error:
-            raise StoreError(f"{self._path}: {error.strerror}") from error
+        self._file.delete()
 
     def close(self) -> None:
-        if self._connection:
-            self._connection.close()
-        self._connection = None
+        with suppress(StoreError):
+            self.save()
+        self._file.close()
 
     @contextmanager
-    def _transaction(self) -> Iterator[sqlite3.Connection]:
+    def _transaction(self) -> Iterator[Database]:
+        was_open = self._file.is_open
+        with self._rebuilding(), self._file.transaction():
+            if not was_open:
+                self._file.execute(SETUP)
+            yield self._file
+
+    @contextmanager
+    def _rebuilding(self) -> Iterator[None]:
         try:
-            if not self._connection:
-                self._path.touch(0o600)  # SQLite would let everyone read it.
-                self._connection = sqlite3.connect(self._path, isolation_level=None)
-                self._connection.executescript(SETUP)
-            self._connection.execute("BEGIN")
-            yield self._connection
-            self._connection.execute("COMMIT")
-        except (sqlite3.OperationalError, OSError) as error:
-            self.close()
-            raise StoreError(f"{self._path}: {error}") from error
-        except (sqlite3.DatabaseError, msgspec.DecodeError, TypeError) as error:
+            yield
+        except (DamagedError, FileGoneError, msgspec.DecodeError) as error:
             self.delete()
-            raise StoreError(f"{self._path} was damaged ({error}), and is built again") from error
+            raise StoreError(f"the table of keys is built again from the log: {error}") from error
 
 
-def _applied(database: sqlite3.Connection) -> Applied:
-    row = database.execute("SELECT state FROM applied").fetchone()
-    return msgspec.msgpack.decode(row[0], type=Applied) if row else Applied()
+def _applied(database: Database) -> Applied:
+    rows = database.execute("SELECT state FROM applied")
+    return msgspec.msgpack.decode(rows[0][0], type=Applied) if rows else Applied()
 
 
 def _batch_of(record: Record) -> Batch:
@@ -140,7 +140,7 @@ def _batch_of(record: Record) -> Batch:
         raise StoreError(text) from error
 
 
-def _expire_minutes(database: sqlite3.Connection, oldest: float) -> int:
+def _expire_minutes(database: Database, oldest: float) -> int:
     """Forget the expired minutes, and return the index before which all keys have expired."""
     sql = "SELECT MAX(first_record) FROM minutes WHERE minute < ?"
     [(first_record,)] = database.execute(sql, (oldest // 60,))
@@ -148,13 +148,13 @@ def _expire_minutes(database: sqlite3.Connection, oldest: float) -> int:
     return first_record or 0
 
 
-def _sweep(database: sqlite3.Connection, start: bytes, count: int, oldest: float) -> bytes:
+def _sweep(database: Database, start: bytes, count: int, oldest: float) -> bytes:
     """Delete the expired keys among the next `count`, and return where to go on.
 
     Neighbours share a page, so this writes far less than deleting keys in their order of age.
     """
     sql = "SELECT request FROM keys WHERE request >= ? ORDER BY request LIMIT 1 OFFSET ?"
-    end: tuple[bytes] | None = database.execute(sql, (start, count)).fetchone()
+    [(end,)] = database.execute(sql, (start, count)) or [(b"",)]
     sql = "DELETE FROM keys WHERE request >= ? AND request < ? AND clock < ?"
-    database.execute(sql, (start, end[0] if end else b"\xff" * 17, oldest))
-    return end[0] if end else b""
+    database.execute(sql, (start, end or b"\xff" * 17, oldest))
+    return bytes(end)

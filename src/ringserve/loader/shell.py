@@ -48,7 +48,7 @@ from ringserve.system.errors import RingserveError
 from ringserve.system.sql import FileGoneError
 from ringserve.system.waits import until_one_ends
 from ringserve.system.worker import Worker
-from ringserve.usage.process import LedgerProcess
+from ringserve.usage.process import Health, LedgerProcess
 from ringserve.weights.courier import Courier
 
 LOAD_ENDED = "the load ended"
@@ -252,8 +252,12 @@ class LoaderNode:
             hold=self._waiting_room.hold,
         )
         jobs = links, self._stand(), self._follow_rotations(), self._courier.run()
-        ledger = self._ledger.run(self._store.copy_location)
+        ledger = self._ledger.run(self._store.copy_location, self._hear_ledger)
         await until_one_ends(*jobs, self._store.run(), self._keys.run(), ledger, stop.wait())
+
+    def _hear_ledger(self, health: Health) -> None:
+        copy = self._store.reader.copy
+        copy.damage = copy.damage or health.log_damage
 
     def _supply(self, caller: socket.socket) -> None:
         # A node keeps its link, so one that was taken too early would hear "no" until it gave up.
@@ -321,6 +325,7 @@ class LoaderNode:
         while True:
             replay = Replay(store.reader, self._state_dir)
             try:
+                await store.mend()
                 await self._upgrade.prepare()
                 # Before the turn: a leader that is still reading could be deposed.
                 with suppress(StoreError):

@@ -1,6 +1,6 @@
 """Why a store did not do what was asked."""
 
-from ringserve.system.errors import StoreError
+from ringserve.system.errors import DamagedError, StoreError
 
 __all__ = ["DamagedError", "DeposedError", "FullError", "StoreError"]
 
@@ -11,7 +11,3 @@ class DeposedError(StoreError):
 
 class FullError(StoreError):
     """A bound is reached. The record was not written, and the term goes on."""
-
-
-class DamagedError(StoreError):
-    """A copy of the log fails its checks."""

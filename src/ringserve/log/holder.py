@@ -5,14 +5,28 @@ Only a node that has been chosen loads SQLite, which the stages that an agent fo
 
 import asyncio
 import logging
+import os
 import shutil
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn
 
 from msgspec.msgpack import Decoder
 
-from ringserve.log.disk import Answer, Extent, Failed, Holding, Memory, Request, Room, Write, answer
+from ringserve.log.checking import keep_checking
+from ringserve.log.disk import (
+    Answer,
+    Extent,
+    Failed,
+    Holding,
+    Memory,
+    Request,
+    Room,
+    Stored,
+    Write,
+    answer,
+)
 from ringserve.log.messages import MAX_MESSAGE_BYTES, Idle, Leaving, Machine
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link
@@ -27,9 +41,6 @@ if TYPE_CHECKING:
 
 NAME = "log-copy"
 HAND_OVER_S = 1.5
-CHECK_PAGE_S = 0.2
-"""A holder reads its copy at this pace, so that damage is mended before the copy is needed."""
-CHECK_AGAIN_S = 3600.0
 _FROM_LOADER: Decoder[Request | Idle | Leaving] = Decoder(Request | Idle | Leaving)
 
 log = logging.getLogger(__name__)
@@ -49,7 +60,7 @@ class Holder:
         self._may_leave = asyncio.Event()
 
     async def run(self) -> NoReturn:
-        checking = asyncio.create_task(self._check())
+        checking = asyncio.create_task(keep_checking(self._check))
         try:
             await stay_with_loader(
                 self._identity, "copy", self._converse, is_needed=lambda: self._was_chosen
@@ -93,39 +104,33 @@ class Holder:
                 if request.expected.last and not request.extent.last:
                     copy.database.vacuum()
                     copy.put_away()
+                if isinstance(said, Stored) and request.extent.is_whole > request.expected.is_whole:
+                    for path in self._folder.glob("log.damaged*"):
+                        path.unlink()
             return said
         except (RingserveError, OSError) as error:
-            self._drop_if_damaged(error)
+            self._mend()
             return Failed(str(error))
 
     def _open(self) -> "Copy":
         from ringserve.log.copy import Copy
 
-        self._copy = self._copy or Copy(self._folder, self._identity.cluster.id)
+        self._copy = self._copy or Copy(self._folder, self._identity.cluster.id, is_sealed=True)
         self._was_chosen = True
         return self._copy
 
-    def _drop_if_damaged(self, error: Exception) -> None:
-        if self._copy and self._copy.is_damaged:
-            log.warning("dropping this node's copy of the log: %s", error)
-            self._copy.close()
-            self._copy = None
-            shutil.rmtree(self._folder, ignore_errors=True)
+    def _mend(self) -> None:
+        """A damaged file is kept until the loader has filled a new one."""
+        if self._copy and (damage := self._copy.damage):
+            with suppress(RingserveError, OSError):
+                self._copy.put_away()
+                log.warning("%s; it is moved to %s", damage, self._copy.set_aside())
 
-    async def _check(self) -> NoReturn:
-        after = 0
-        while True:
-            await asyncio.sleep(CHECK_PAGE_S)
-            if not (after := await self._worker.call(partial(self._check_page, after))):
-                await asyncio.sleep(CHECK_AGAIN_S)
+    async def _check(self, after: int) -> int:
+        return await self._worker.call(partial(self._check_page, after))
 
     def _check_page(self, after: int) -> int:
-        """Verify one page of the copy. Return the index to go on from, or 0 at the end."""
         try:
-            if self._folder.exists():
-                with (copy := self._open()).transaction():
-                    page = copy.page(after, copy.extent().last)
-                return page[-1].index if page else 0
-        except (RingserveError, OSError) as error:
-            self._drop_if_damaged(error)
-        return 0
+            return self._open().check_page(after) if os.path.exists(self._folder) else 0
+        finally:
+            self._mend()

@@ -1,7 +1,6 @@
 """The lone store's I/O: the loader's own disk or PostgreSQL, and its links to the nodes."""
 
 import asyncio
-import logging
 import math
 import os
 import random
@@ -45,8 +44,6 @@ INSPECT_S = 5.0
 _MACHINE = Decoder(Machine)
 _FROM_NODE: Decoder[Answer | Leaving] = Decoder(Answer | Leaving)
 
-log = logging.getLogger(__name__)
-
 
 class LoneStore(Store):
     def __init__(self, identity: Identity, location: str | Path) -> None:
@@ -68,11 +65,12 @@ class LoneStore(Store):
 
     async def run(self) -> NoReturn:
         jobs = self._tick(), self._serve_own_disk(), self._follow_rotations(), self._inspect()
-        await until_one_ends(*jobs, self._raise_bug())
+        await until_one_ends(*jobs, self.reader.keep_checking(), self._raise_bug())
 
     async def stand(self, explain: Callable[[str], None]) -> None:
         """Open the log's file. Its lock shows that no other loader is leading."""
-        await self.reader.call(partial(self._answer, Ask()))
+        await self.mend()
+        await self.reader.call(partial(answer, self.reader.copy, Ask()))
 
     async def start(self) -> Writer:
         self._start = self._new_start()
@@ -166,18 +164,12 @@ class LoneStore(Store):
 
     async def _serve_own_disk(self) -> NoReturn:
         while True:
-            job = partial(self._answer, await self._own_requests.get())
+            job = partial(answer, self.reader.copy, await self._own_requests.get())
             try:
                 said = await self.reader.call(job)
             except StoreError as error:
                 said = Failed(str(error))
             self._advance(self._peers[LOADER], said)
-
-    def _answer(self, request: Request) -> Answer:
-        copy = self.reader.copy
-        if copy.is_damaged:
-            log.error("the log is damaged, and is moved to %s", copy.set_aside())
-        return answer(copy, request)
 
     async def _tick(self) -> NoReturn:
         idled_at = -math.inf

@@ -1,20 +1,22 @@
 """Reads the confirmed records of one stream from a loader's own copy."""
 
+import logging
 from collections.abc import AsyncIterator, Callable
 from contextlib import closing
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
+from ringserve.log.checking import keep_checking
 from ringserve.log.copy import Copy
 from ringserve.log.disk import Extent
-from ringserve.log.errors import DamagedError
 from ringserve.log.records import STREAMS, Indexes, Outline, Record, Row, Stream
 from ringserve.protocol.position import Position
 from ringserve.system.sql_worker import SharedWorker
 from ringserve.system.worker import Worker
 
 T = TypeVar("T")
+log = logging.getLogger(__name__)
 
 
 class Reader:
@@ -35,6 +37,14 @@ class Reader:
         """Run a job on the thread that owns `copy`."""
         return await self._worker.call(job)
 
+    async def mend(self) -> None:
+        """Set the copy aside if it is damaged. The store then refills it."""
+        if damage := self.copy.damage:
+            log.error("%s; it is moved to %s", damage, await self.call(self.copy.set_aside))
+
+    async def keep_checking(self) -> NoReturn:
+        await keep_checking(lambda after: self.call(partial(self.copy.check_page, after)))
+
     async def read(self, stream: Stream, after: int, *, unconfirmed: bool = False) -> list[Record]:
         """The next page, which is empty at the end. Released records are left out."""
         return await self.call(lambda: self.read_blocking(stream, after, unconfirmed=unconfirmed))
@@ -48,12 +58,7 @@ class Reader:
             extent = self.copy.extent()
             upto = extent.last if unconfirmed else self._readable(extent)
             after = max(after, extent.floors[at] - 1)
-            page = [row.record() for row in self.copy.page(after, upto, stream)]
-            for record in page if stream == "journal" else ():
-                if record.lasts[at] > after:
-                    raise DamagedError(f"the log has lost record {record.lasts[at]}")
-                after = record.index
-            return page
+            return [row.record() for row in self.copy.page(after, upto, stream)]
 
     async def pages(
         self, stream: Stream, after: int, *, unconfirmed: bool = False

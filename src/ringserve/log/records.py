@@ -58,7 +58,11 @@ class Record(Struct, frozen=True, array_like=True):
         floors = _raised(self.floors, stream, min(release, index))
         era = max(era, self.era)
         record = Record(index, term, era, stream, payload, self.next_lasts, floors, self.digest)
-        return replace(record, digest=hashlib.sha256(_encode(record)).digest()[:DIGEST_BYTES])
+        return replace(record, digest=record.true_digest())
+
+    def true_digest(self) -> bytes:
+        """What `digest` is unless the record is damaged."""
+        return hashlib.sha256(_encode(replace(self, digest=b""))).digest()[:DIGEST_BYTES]
 
     def may_precede(self, record: "Record", floors: Indexes) -> bool:
         """Whether only records that are released under `floors` lie between the two."""
@@ -135,6 +139,25 @@ class Outline:
 
     def _ends(self) -> list[int]:
         return [*(record.index - 1 for record in self.own[1:]), self.last]
+
+
+def omitted(
+    page: Iterable[Record], after: int, floors: Indexes, only: Stream | None, end: Indexes = ZEROS
+) -> int:
+    """The index of a record that a page after that index lacks and no floor has released, or 0.
+
+    The page is of all streams, or `only` one. `end` has the streams' last indexes, if it must reach
+    those.
+    """
+    streams = [STREAMS.index(only)] if only else range(len(STREAMS))
+    seen = [max(after, floor - 1) for floor in floors]
+    for record in page:
+        for at in streams:
+            if record.lasts[at] > seen[at]:
+                return record.lasts[at]
+        at = STREAMS.index(record.stream)
+        seen[at] = max(seen[at], record.index)
+    return next((end[at] for at in streams if end[at] > seen[at]), 0)
 
 
 def next_term(highest: int, chance: Random) -> int:

@@ -69,6 +69,10 @@ class Store(ABC):
     async def read_latest(self) -> list[Record]:
         """The journal of that log, if it is not the own copy. It changes no copy."""
 
+    async def mend(self) -> None:
+        """Between turns: set the own copy aside if it is damaged. The next turn fills it again."""
+        await self.reader.mend()
+
     def objection(self, hello: Hello) -> str | None:
         """Why this loader turns away a link for `copy`."""
         return None

@@ -18,11 +18,12 @@ from pathlib import Path
 from typing import Any
 
 from ringserve.system import clock, in_place, store_url
-from ringserve.system.errors import RingserveError
+from ringserve.system.errors import DamagedError, RingserveError
 from ringserve.system.errors import StoreError as StoreError
 from ringserve.system.files import sync_folder
 
 CONNECT_S = 2
+BUSY_S = 5
 STALLED_MS = 2000
 """PostgreSQL ends a session that idles this long in a transaction, as a paused loader's does."""
 LOCK_MS = 3000
@@ -36,6 +37,8 @@ MAX_IDLE_WAL_BYTES = 2 << 20
 """SQLite would otherwise keep a write-ahead log at the size of its largest transaction."""
 CRAMPED_BYTES = 1 << 20
 """With less free disk space, a file with reserved room is opened without allocating any."""
+MALFORMED = "SQLITE_CORRUPT", "SQLITE_NOTADB", "XX001", "XX002"
+"""The codes by which SQLite and PostgreSQL say that a file is damaged."""
 NO_FSYNC = "fsync is off, so a power cut would lose or damage what was committed; set fsync = on"
 
 DEFAULTS = {
@@ -53,6 +56,11 @@ sqlite3.register_adapter(bytes, bytearray)
 
 class FileGoneError(RingserveError):
     """An open SQLite file was deleted or replaced, so all that rests on it must begin again."""
+
+
+def code_of(error: BaseException | None) -> str:
+    """SQLite's name for an error, or PostgreSQL's SQLSTATE."""
+    return str(getattr(error, "sqlite_errorname", "") or getattr(error, "sqlstate", "") or "")
 
 
 def _log_of(path: Path) -> Path:
@@ -84,7 +92,10 @@ class Database:
         return self._connection is not None
 
     def exists(self) -> bool:
-        return self.path is None or self.path.exists()
+        try:
+            return self.path is None or self.path.exists()
+        except OSError as error:
+            raise StoreError(f"{self.path}: {error.strerror}") from error
 
     @contextmanager
     def transaction(self) -> Iterator[None]:
@@ -95,16 +106,28 @@ class Database:
             if self._connection is None:
                 self.waiting_since = clock.now()
                 self._connection = self._open_file(self.path) if self.path else self._dial()
-            self.execute("BEGIN")
+            self._begin()
             yield
-            self.execute("COMMIT")
+            self._commit()
             self._check_files()
         except BaseException as error:
             self.close()
             if isinstance(error, self._errors):
                 cause = " ".join(str(error).split())
-                raise StoreError(f"{self.path or 'PostgreSQL'}: {cause}") from error
+                kind = DamagedError if self._is_damage(error) else StoreError
+                raise kind(f"{self.path or 'PostgreSQL'}: {cause}") from error
             raise
+
+    def _begin(self) -> None:
+        if self._read_only:  # Damage in a file that has been set aside is no news.
+            self._check_files()
+        self.execute("BEGIN")
+
+    def _commit(self) -> None:
+        self.execute("COMMIT")
+
+    def _is_damage(self, error: BaseException) -> bool:
+        return code_of(error).startswith(MALFORMED)
 
     def execute(self, sql: str, parameters: Sequence[Any] = ()) -> list[tuple[Any, ...]]:
         """Run one statement inside `transaction`, and return its rows."""
@@ -226,17 +249,20 @@ class Database:
     def _spell(self, sql: str) -> str:
         return sql if self.path else sql.replace("%", "%%").replace("?", "%s")
 
-    def _open_file(self, path: Path) -> sqlite3.Connection:
-        if self._read_only:
-            self._files = {path: path.stat().st_ino}
-            uri = f"{path.absolute().as_uri()}?mode=ro"
-            return sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
+    def _take_lock(self, path: Path) -> None:
         # Two connections that write and checkpoint together can lose commits before SQLite 3.51.3.
         self._lock = os.open(path.with_suffix(".lock"), os.O_CREAT | os.O_RDWR, 0o600)
         try:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise StoreError(f"{path} is in use by another process") from None
+
+    def _open_file(self, path: Path) -> sqlite3.Connection:
+        if self._read_only:
+            self._files = {path: path.stat().st_ino}
+            uri = f"{path.absolute().as_uri()}?mode=ro"
+            return sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
+        self._take_lock(path)
         in_place.ask_for(path.parent)  # SQLite maps its log's index, and we reserve room.
         if not path.exists():
             path.touch(0o600)  # SQLite would let everyone read it.
@@ -252,7 +278,17 @@ class Database:
             # A crash has left an index that copies on write. Closing removes it, if nobody reads.
             with closing(sqlite3.connect(path)) as first:
                 first.execute("SELECT 1 FROM sqlite_master")
-        connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+        try:
+            return self._connect_file(path)
+        except sqlite3.OperationalError as error:
+            if not (self._alone and code_of(error).startswith("SQLITE_BUSY")):
+                raise
+        self._alone = False  # A reader has the file open, so the log's index has its room.
+        return self._connect_file(path)
+
+    def _connect_file(self, path: Path) -> sqlite3.Connection:
+        wait_s = 0 if self._alone else BUSY_S
+        connection = sqlite3.connect(path, wait_s, isolation_level=None, check_same_thread=False)
         try:
             if self._alone:  # The log's index is then kept in memory, and not in a new file.
                 connection.execute("PRAGMA locking_mode = EXCLUSIVE")

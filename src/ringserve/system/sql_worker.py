@@ -32,9 +32,10 @@ class SharedWorker(worker.Worker):
     A statement that is given up may only be large, so for a while the next get twice as long.
     """
 
-    def __init__(self, database: Database) -> None:
+    def __init__(self, database: Database, *others: Database) -> None:
+        """Name every connection that its jobs use."""
         super().__init__(database.close)
-        self._database = database
+        self._databases = database, *others
         self._patience_s = GIVE_UP_S
         self._patient_until = 0.0
         self._given_up: float | None = None
@@ -44,13 +45,14 @@ class SharedWorker(worker.Worker):
         done = asyncio.wrap_future(self.submit(job))
         try:
             while not (await asyncio.wait([done], timeout=WATCH_S))[0]:
-                self._watch(clock.now())
+                for database in self._databases:
+                    self._watch(database, clock.now())
             return done.result()
         finally:
             done.cancel()
 
-    def _watch(self, now: float) -> None:
-        since = self._database.waiting_since
+    def _watch(self, database: Database, now: float) -> None:
+        since = database.waiting_since
         if since is None:
             return
         if since != self._given_up:
@@ -60,5 +62,5 @@ class SharedWorker(worker.Worker):
             self._given_up = since
             self._patience_s = min(2 * patience_s, LONGEST_S)
             self._patient_until = now + LONGEST_S
-            self._database.abort()
+            database.abort()
         raise StoreError(f"the store has not answered for {now - since:.0f} s")

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import sqlite3
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -10,10 +9,12 @@ from pathlib import Path
 from typing import NoReturn, TypeVar
 
 from ringserve.log.reader import Reader
-from ringserve.system.sql import Database, FileGoneError, StoreError
+from ringserve.log.records import Record
+from ringserve.system.errors import DamagedError
+from ringserve.system.sql import FileGoneError, StoreError
+from ringserve.system.sql_cache import CacheFile
 from ringserve.system.sql_worker import SharedWorker
 from ringserve.usage.history import History
-from ringserve.usage.tables import DamageError
 
 NAME = "usage"
 FOLLOW_S = 1.0
@@ -28,13 +29,21 @@ class CacheLostError(StoreError):
 
 class Cache:
     def __init__(self, folder: Path, reader: Reader) -> None:
-        self.db = Database(folder, NAME)
+        self.db = CacheFile(folder, NAME)
         self.reader = reader
-        self.history = History(self.db, partial(reader.read_blocking, "usage"))
+        self.history = History(self.db, self._read_log)
         self.is_lost = asyncio.Event()
-        self._folder = folder
-        self._worker = SharedWorker(self.db)
+        self.log_damage = ""
+        """Set if the loader's copy of the log is damaged, which only the loader can mend."""
+        self._worker = SharedWorker(self.db, reader.copy.database)
         self._loss = ""
+
+    def _read_log(self, after: int) -> list[Record]:
+        try:
+            return self.reader.read_blocking("usage", after)
+        except DamagedError as error:
+            self.log_damage = str(error)
+            raise StoreError(str(error)) from error
 
     async def call(self, job: Callable[[], T]) -> T:
         try:
@@ -47,15 +56,10 @@ class Cache:
         if not self._loss:
             try:
                 return job()
-            except (StoreError, FileGoneError) as error:
-                is_malformed = type(error.__cause__) is sqlite3.DatabaseError
-                if not (is_malformed or isinstance(error, DamageError | FileGoneError)):
-                    raise
+            except (DamagedError, FileGoneError) as error:
+                self.db.delete()
                 self._loss = f"{error}, so the ledger is being rebuilt from the log"
                 log.error("%s", self._loss)
-                self.db.close()
-                for path in self._folder.glob(f"{NAME}.sqlite*"):
-                    path.unlink()
         raise CacheLostError(self._loss)
 
     async def catch_up(self, *, leads: bool = True) -> None:

@@ -12,6 +12,7 @@ import signal
 import socket
 import subprocess
 import sys
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -35,6 +36,7 @@ from ringserve.usage.view import Append, Appended, Leader, LoaderView, News, Wor
 CLOSE_S = 1.0
 """How long a loader that stops gives its ledger to close its store."""
 RESTART_S = 1.0
+HEALTH_S = 0.5
 SILENT_S = 10
 """A leader's ledger has news twice a second. `status` names one that has had none for this long."""
 MAX_CALLERS = 4096
@@ -49,6 +51,12 @@ class Turn(Struct, frozen=True, tag=True):
     number: int
     excuse: str
     first: Word | None = None
+
+
+class Health(Struct, frozen=True, tag=True):
+    """The trouble that the ledger has had with the loader's disk since it last said so."""
+
+    log_damage: str
 
 
 class _Heir(Struct, frozen=True):
@@ -66,7 +74,7 @@ class _Heir(Struct, frozen=True):
 _LOCATION = Decoder(tuple[str, bytes])
 """The loader's first message: the URL or the folder of its copy of the log."""
 _FROM_LOADER = Decoder(Turn | Word | Appended)
-_FROM_LEDGER = Decoder(tuple[int, News | Append])
+_FROM_LEDGER = Decoder(tuple[int, News | Append | Health])
 """Each comes after its turn's number."""
 
 
@@ -109,10 +117,10 @@ class LedgerProcess:
         if self._link:
             self._link.send(self._turn)
 
-    async def run(self, location: str | Path) -> NoReturn:
+    async def run(self, location: str | Path, hear: Callable[[Health], None]) -> NoReturn:
         """`location` is that of the loader's copy of the log."""
         while True:
-            await self._converse(location)
+            await self._converse(location, hear)
             log.error("the ledger's process has ended, so another starts")
             if self._leader:
                 self._leader.note_problem("its process has ended, and is starting again")
@@ -136,7 +144,7 @@ class LedgerProcess:
         with suppress(BrokenPipeError), self._heir.stdin as pipe:
             pipe.write(encode(told))
 
-    async def _converse(self, location: str | Path) -> None:
+    async def _converse(self, location: str | Path, hear: Callable[[Health], None]) -> None:
         """Return once the process has ended."""
         link = self._link = Link(*await asyncio.open_connection(sock=self._channel.dup()))
         link.send((location, b"") if isinstance(location, str) else ("", bytes(location)))
@@ -149,7 +157,9 @@ class LedgerProcess:
                 self._silent_s = 0
                 if not self._leader or turn != self._turn.number:
                     continue
-                if isinstance(news, Append):
+                if isinstance(news, Health):
+                    hear(news)
+                elif isinstance(news, Append):
                     self._leader.append(news, partial(self._tell, turn))
                 else:
                     link.send(self._leader.to(news))
@@ -245,6 +255,7 @@ class _Ledger:
         self._spell: _Spell | None = None
         self._following: asyncio.Task[NoReturn] | None = None
         self._excuse = "is starting"
+        self._turn = 0
 
     async def run(self, channel: socket.socket, door: _Door) -> NoReturn:
         loader, room = Link(*await asyncio.open_connection(sock=channel)), WaitingRoom()
@@ -255,6 +266,7 @@ class _Ledger:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(links)
             tasks.create_task(_end_once_lost(cache))
+            tasks.create_task(self._tell_health(cache, loader))
             with suppress(LinkError):
                 while True:
                     said = await loader.receive(_FROM_LOADER)
@@ -270,6 +282,13 @@ class _Ledger:
             logging.shutdown()
             os._exit(0)
 
+    async def _tell_health(self, cache: Cache, loader: Link) -> NoReturn:
+        while True:
+            await asyncio.sleep(HEALTH_S)
+            if cache.log_damage:
+                loader.send((self._turn, Health(cache.log_damage)))
+                cache.log_damage = ""
+
     async def _end_turn(self) -> None:
         if self._following:
             self._following.cancel()
@@ -278,7 +297,7 @@ class _Ledger:
             await ended.end()
 
     def _begin_turn(self, turn: Turn, cache: Cache, loader: Link, tasks: asyncio.TaskGroup) -> None:
-        self._excuse = turn.excuse
+        self._turn, self._excuse, cache.log_damage = turn.number, turn.excuse, ""
         if turn.first:
             view = LoaderView(turn.first, lambda news: loader.send((turn.number, news)))
             self._spell = _Spell(cache, view, tasks)

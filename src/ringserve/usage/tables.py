@@ -12,7 +12,8 @@ import msgspec
 from ringserve.protocol.fence import RingId, admits
 from ringserve.protocol.plan.schema import Ring
 from ringserve.rows import tenant_id
-from ringserve.system.sql import Database, StoreError
+from ringserve.system.errors import DamagedError
+from ringserve.system.sql import Database
 from ringserve.usage.accounting import Attempt, Request
 from ringserve.usage.earlier import details as earlier
 
@@ -108,7 +109,7 @@ _decode_request = msgspec.msgpack.Decoder(Request).decode
 decode_ring = msgspec.msgpack.Decoder(Ring).decode
 
 
-class DamageError(StoreError):
+class DamageError(DamagedError):
     """A row is not as it was written."""
 
 

@@ -33,11 +33,14 @@ class Follower:
         self._last = self._last or await self._reader.call(self._reader.copy.last_record)
         return self._last
 
+    async def mend(self) -> None:
+        if self._reader.copy.damage:
+            self._last = None
+            await self._reader.mend()
+
     async def catch_up(self, head: Head) -> str:
         """Reach at least the end of `head`, or return why that cannot be done."""
-        if self._reader.copy.is_damaged:
-            self._last, path = None, await self._reader.call(self._reader.copy.set_aside)
-            log.error("the log is damaged, and is moved to %s", path)
+        await self.mend()
         last, goal = await self.last(), head.end.position
         step = tail.next_step(last.position, head)
         if step == "peer":

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from ringserve.log.disk import Room
 from ringserve.log.election import POLL_S, Lead, Standby
-from ringserve.log.errors import DeposedError, StoreError
+from ringserve.log.errors import DamagedError, DeposedError, StoreError
 from ringserve.log.etcd import folders, peers, tail
 from ringserve.log.etcd.client import Client, NoAnswerError
 from ringserve.log.etcd.follower import LACKS_COMMITS, NO_PEER, Follower
@@ -37,7 +37,7 @@ from ringserve.protocol.operator import Problem
 from ringserve.protocol.position import Position
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
-from ringserve.system.waits import wait_at_most
+from ringserve.system.waits import until_one_ends, wait_at_most
 from ringserve.system.worker import Worker
 
 OLD_STORE = "patroni"
@@ -95,7 +95,13 @@ class EtcdStore(Store):
         self._shortage, self._free_bytes = "", Room().free
 
     async def run(self) -> NoReturn:
-        """`stand` keeps the copy up to date. This only looks for absent members and a full disk."""
+        """`stand` keeps the copy up to date. This only looks for trouble."""
+        await until_one_ends(self._inspect(), self.reader.keep_checking())
+
+    async def mend(self) -> None:
+        await self._follower.mend()
+
+    async def _inspect(self) -> NoReturn:
         etcd = self._etcd
         members = {host: Client(etcd.credential, [host], folders.ETCD_PORT) for host in etcd.hosts}
 
@@ -272,6 +278,8 @@ class EtcdStore(Store):
         trim_at, synced = clock.now(), None
         try:
             while head := self._etcd.head:
+                if damage := self.reader.copy.damage:
+                    raise DamagedError(damage)
                 news.clear()
                 proofs, self._proofs = self._proofs, []
                 holder = "" if self._is_offered else self.identity.name

@@ -1,0 +1,186 @@
+"""After any one flipped bit, zeroed sector or truncation, a file reads as before or is refused.
+
+`python -m tests.log.test_damage FOLDER FIRST COUNT` runs more seeds.
+"""
+
+import shutil
+import sqlite3
+import sys
+from contextlib import closing
+from pathlib import Path
+from random import Random
+
+import msgspec
+import pytest
+
+from ringserve.idempotency.rules import Batch, Key
+from ringserve.idempotency.table import FILE_NAME, KeyTable
+from ringserve.log.copy import Copy
+from ringserve.log.disk import Extent
+from ringserve.log.errors import DamagedError, StoreError
+from ringserve.log.records import STREAMS, Record
+from ringserve.system.errors import RingserveError
+
+CLUSTER_ID = "0123456789abcdef"
+SECTOR, PAGE = 512, 4096
+SEEDS = range(400)
+
+
+def harmed(data, seed):
+    """Most of a file is rows' bodies, so half of the faults aim at the ends of its first pages."""
+    chance, data = Random(seed), bytearray(data)
+    at = chance.randrange(len(data))
+    if chance.random() < 0.5:
+        edge = chance.randrange(min(8, len(data) // PAGE)) * PAGE
+        at = (edge + round(chance.gauss(0, chance.choice([30, 300])))) % len(data)
+    kind = chance.choices(["bit", "sector", "end"], [8, 1, 1])[0]
+    if kind == "bit":
+        data[at] ^= 1 << chance.randrange(8)
+    elif kind == "sector":
+        data[at - at % SECTOR : at - at % SECTOR + SECTOR] = bytes(SECTOR)
+    else:
+        del data[at:]
+    return bytes(data)
+
+
+def put(folder, name, data):
+    shutil.rmtree(folder, ignore_errors=True)
+    folder.mkdir(parents=True)
+    (folder / name).write_bytes(data)
+
+
+def sound_log(folder):
+    """Several terms and streams, with gaps where records were released."""
+    chance, records = Random(0), [Record().followed_by(0, "log", b"")]
+    for index in range(2, 300):
+        stream = chance.choices(STREAMS[:4], [1, 4, 10, 4])[0]
+        release = index - 150 if stream in ("keys", "usage") else 0
+        payload = chance.randbytes(chance.choice([5, 5, 60, 60, 5000 * (index % 9 == 0)]))
+        records.append(records[-1].followed_by(index // 100, stream, payload, release))
+    folder.mkdir()
+    with closing(Copy(folder, CLUSTER_ID)) as copy:
+        copy.add_confirmed(0, records)
+        copy.database.vacuum()
+    return (folder / "log.sqlite").read_bytes()
+
+
+def read(copy, stream, after):
+    with copy.transaction():
+        extent, rows = copy.extent(), []
+        while page := copy.page(rows[-1].index if rows else after, extent.last, stream):
+            rows += page
+    floors = dict(zip(STREAMS, extent.floors, strict=True))
+    return extent, [row for row in rows if row.index >= floors[row.stream]]
+
+
+def check_logs(folder, seeds):
+    """Each read is judged alone, so that no other read's error can cover for it."""
+    data, noticed = sound_log(folder / "sound"), 0
+    reads = [(False, stream, after) for stream in (None, *STREAMS[:4]) for after in (0, 200)]
+    reads.append((True, None, 0))
+    with closing(Copy(folder / "sound", CLUSTER_ID)) as copy:
+        expected = {each: read(copy, *each[1:]) for each in reads}
+    for seed in seeds:
+        put(folder / "harmed", "log.sqlite", harmed(data, seed))
+        for is_sealed, *what in reads:
+            copy = Copy(folder / "harmed", CLUSTER_ID, read_only=True, is_sealed=is_sealed)
+            with closing(copy):
+                try:
+                    found = read(copy, *what)
+                except DamagedError:
+                    noticed += 1
+                else:
+                    assert found in (expected[is_sealed, *what], (Extent(), [])), (seed, what)
+    return noticed
+
+
+def test_a_damaged_log_reads_as_before_or_as_empty_or_is_refused(tmp_path):
+    assert check_logs(tmp_path, SEEDS) > len(SEEDS)
+
+
+def check_owners(folder, seeds):
+    data = sound_log(folder / "owned")
+    for seed in seeds:
+        put(folder / "harmed", "log.sqlite", harmed(data, seed))
+        with closing(Copy(folder / "harmed", CLUSTER_ID)) as copy:
+            try:
+                last = copy.last_record()
+                copy.add_confirmed(last.index, [last.followed_by(9, "keys", b"", release=250)])
+                read(copy, None, 0)
+            except DamagedError:
+                assert Path(copy.set_aside()).exists(), seed
+                copy.add_confirmed(0, [Record().followed_by(0, "log", b"")])
+
+
+def test_the_owner_of_a_damaged_log_goes_on_or_can_set_it_aside(tmp_path):
+    check_owners(tmp_path, range(60))
+
+
+@pytest.mark.parametrize(
+    ("change", "why"),
+    [("format = 2", "upgrade ringserve"), ("cluster_id = 'fedcba9876543210'", "another cluster")],
+)
+def test_a_sound_log_of_another_release_or_cluster_is_not_damaged(tmp_path, change, why):
+    sound_log(folder := tmp_path / "log")
+    with closing(sqlite3.connect(folder / "log.sqlite")) as database, database:
+        database.execute(f"UPDATE log_extent SET {change}")
+    with closing(Copy(folder, CLUSTER_ID)) as copy:
+        with pytest.raises(RingserveError, match=why):
+            copy.outline()
+        assert not copy.damage
+
+
+def test_a_second_damaged_file_does_not_replace_the_first(tmp_path):
+    with closing(Copy(tmp_path, CLUSTER_ID)) as copy:
+        for junk in b"first" * 1000, b"second" * 1000:
+            (tmp_path / "log.sqlite").write_bytes(junk)
+            with pytest.raises(DamagedError):
+                copy.outline()
+            assert Path(copy.set_aside()).read_bytes() == junk
+    assert (tmp_path / "log.damaged").read_bytes().startswith(b"first")
+
+
+def key_records(count):
+    chance, records = Random(0), [Record()]
+    keys = [Key(chance.randbytes(16), b"", 1 + n, 0) for n in range(count)]
+    for at in range(0, count, 50):
+        payload = msgspec.msgpack.encode(Batch(keys=keys[at : at + 50]))
+        records.append(records[-1].followed_by(1, "keys", payload))
+    return records[1:], {key.request: key for key in keys}
+
+
+def check_tables(folder, seeds, *, is_open):
+    records, keys = key_records(400)
+    for seed in seeds:
+        put(folder / "keys", "other", b"")
+        with closing(KeyTable(folder / "keys")) as table:
+            table.apply(records)
+            table.save() if is_open else table.close()
+            files = [each for each in folder.glob(f"keys/{FILE_NAME}*") if each.stat().st_size]
+            path = Random(seed).choices(sorted(files), [4, 1][: len(files)])[0]
+            path.write_bytes(harmed(path.read_bytes().ljust(PAGE, b"\0"), seed))
+            if is_open:
+                with table._file.transaction():
+                    table._file.execute("PRAGMA shrink_memory")
+            for _ in range(2):
+                try:
+                    table.apply(records)
+                    assert table.look_up(keys) == keys, seed
+                    break
+                except StoreError:
+                    continue
+            else:
+                pytest.fail(f"seed {seed}: the table is never built again")
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_a_damaged_table_of_keys_is_built_again_and_loses_no_key(tmp_path, is_open):
+    check_tables(tmp_path, range(100), is_open=is_open)
+
+
+if __name__ == "__main__":
+    root, first, count = Path(sys.argv[1]), *map(int, sys.argv[2:])
+    print(check_logs(root, range(first, first + count)), "reads were refused")
+    check_owners(root, range(first, first + count))
+    for each in False, True:
+        check_tables(root, range(first, first + count), is_open=each)
