@@ -10,13 +10,16 @@ import uvloop
 
 from ringserve.log.election import POLL_S
 from ringserve.log.errors import DeposedError, StoreError
+from ringserve.log.holders import LOADER
+from ringserve.log.reader import Reader
 from ringserve.log.store import create, is_missing
 from ringserve.proof.local import wait_for
 from ringserve.system import sql_worker
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import Database
-from tests.log.network import Network, end, held_by, lead, payloads, play, until
-from tests.log.stores import next_page
+from ringserve.usage.cache import Cache
+from tests.log.network import PATIENCE_S, Network, end, held_by, lead, payloads, play, until
+from tests.log.stores import CLUSTER_ID, next_page
 from tests.postgres import Postgres
 
 
@@ -154,19 +157,62 @@ def test_a_database_that_is_emptied_under_its_leader_is_filled_again(tmp_path, p
     with_two_loaders(tmp_path, url := postgres.database(), test)
 
 
-def test_a_damaged_database_says_what_to_drop_and_is_then_filled_again(tmp_path, postgres):
+def test_a_damaged_database_is_set_aside_once_and_filled_again(tmp_path, postgres):
     async def test(first, writer, second):
         await first.resign()
         with closing(Database(url, "test")) as database:
             run(database, "UPDATE log_rows SET body = 'junk' WHERE stream = 'log'")
-            for text in "damaged at record", "drop the tables":
-                with pytest.raises(StoreError, match=text):
-                    await lead(first)
-            run(database, "DROP TABLE log_extent, log_rows")
-        await lead_at_last(first)
-        assert await payloads(first) == [b"first"]
+            for store in first, second:
+                with pytest.raises(StoreError, match="damaged: record"):
+                    await store.reader.outline()
+            await lead_at_last(first)
+            await second.mend()
+            assert await payloads(first) == await payloads(second) == [b"first"]
+            kept = "SELECT 1 FROM pg_tables WHERE tablename LIKE 'log_rows_damaged%'"
+            assert run(database, kept) == [(1,)]
 
     with_two_loaders(tmp_path, url := postgres.database(), test)
+
+
+def test_the_ledger_reads_only_the_server_that_its_loader_writes(tmp_path):
+    """A former primary has come back, and still takes writes."""
+
+    async def main(net):
+        net.start("a")
+        async with net.leader() as (store, writer):
+            await held_by(store, writer, "a", LOADER)
+            await writer.append("usage", b"old")
+        with closing(Postgres(replica_of=primary)) as former:
+            former.execute("SELECT pg_promote()")
+            reader = Reader.beside_loader(former.url("postgres", primary), CLUSTER_ID)
+            with primary.frozen():
+                await reader.outline()
+            async with net.leader() as (store, writer):
+                record = await writer.append("usage", b"new")
+                reader.term, reader.confirmed = writer.term, record.index
+                with pytest.raises(StoreError, match="not the one that the loader writes"):
+                    await reader.read("usage", 0)
+                assert [each.payload for each in await reader.read("usage", 0)] == [b"old", b"new"]
+                reader.close()
+
+    with closing(Postgres()) as primary:
+        uvloop.run(play(main, Network(tmp_path, primary.url("postgres"))))
+
+
+def test_the_ledger_gives_up_a_read_of_the_log_on_a_hung_server(tmp_path, postgres, monkeypatch):
+    async def main():
+        create(url := postgres.database(), CLUSTER_ID)
+        cache = Cache(tmp_path, reader := Reader.beside_loader(url, CLUSTER_ID))
+        await cache.catch_up()
+        with monkeypatch.context() as patch, postgres.frozen():
+            patch.setattr(sql_worker, "GIVE_UP_S", 0.2)
+            with pytest.raises(StoreError, match="has not answered"):
+                await asyncio.wait_for(cache.catch_up(), PATIENCE_S)
+            await until(lambda: not reader.copy.database.is_open)
+        await cache.close()
+        reader.close()
+
+    asyncio.run(main())
 
 
 def test_no_loader_leads_before_a_dump_has_its_indexes(postgres):

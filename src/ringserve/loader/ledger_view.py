@@ -45,6 +45,7 @@ class Answers:
             self._writer.position.index,
             self._is_appending,
             None if told == self._told else self._told,
+            term=self._writer.term,
         )
 
     def append(self, record: Append, answer: Callable[[Appended], object]) -> None:

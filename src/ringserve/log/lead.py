@@ -201,7 +201,9 @@ class Lead:
     def _choose(self, now: float) -> frozenset[str]:
         peers, named = self._peers, self.holders.named - {LOADER}
         nodes = peers.keys() - {LOADER} if peers.enrolled is None else peers.enrolled | named
-        needed = self._own.room.used + SPARE_BYTES
+        # PostgreSQL's tables have no size that a node could go by, but the holders' copies do.
+        held = (peers[name].room.used for name in named if name in peers)
+        needed = (self._own.room.used or max(held, default=0)) + SPARE_BYTES
         able = {
             name: peer.machine
             for name in nodes

@@ -51,6 +51,7 @@ class Peer:
     request: Request | None = None
     sent_at: float = -math.inf
     due_at: float = math.inf
+    answered_at: float = -math.inf
     failure: str = ""
     """Why its last write or question failed."""
     failed_at: float = -math.inf
@@ -111,6 +112,7 @@ class Peers(dict[str, Peer]):
 
     def answered(self, peer: Peer, answer: Answer, now: float) -> None:
         request, peer.request, peer.due_at = peer.request, None, math.inf
+        peer.answered_at = now
         match answer:
             case Stored() if isinstance(request, Write):
                 peer.said = peer.extent = request.extent

@@ -10,6 +10,7 @@ from typing import NoReturn, TypeVar
 from ringserve.log.checking import keep_checking
 from ringserve.log.copy import Copy
 from ringserve.log.disk import Extent
+from ringserve.log.errors import StoreError
 from ringserve.log.records import STREAMS, Indexes, Outline, Record, Row, Stream
 from ringserve.protocol.position import Position
 from ringserve.system.sql_worker import SharedWorker
@@ -26,6 +27,8 @@ class Reader:
         self.copy = copy
         self.confirmed = 0
         """What the leader in this process knows to be confirmed, before its copy says so."""
+        self.term = 0
+        """Set beside a leader, whose own copy is then the only one that may be read."""
         self._worker = SharedWorker(copy.database)
 
     @classmethod
@@ -93,6 +96,10 @@ class Reader:
             await worker.call(backup.put_away)
 
     def _readable(self, extent: Extent) -> int:
+        is_other = not self.copy.database.path and extent.promised != self.term
+        if self.term and (is_other or extent.last < self.confirmed):
+            self.copy.database.shun_server()  # A former primary may still take connections.
+            raise StoreError("this copy of the log is not the one that the loader writes")
         return min(max(extent.confirmed, self.confirmed), extent.last)
 
     def close(self) -> None:

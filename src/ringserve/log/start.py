@@ -18,6 +18,10 @@ from ringserve.log.records import Latest, Outline, Record, capped, next_term
 from ringserve.log.seals import BrokenSealError
 
 ASK_AGAIN_S = 1.0
+STALLED_S = 2.0
+"""A node whose answer is this late counts as unheard. Its witness still counts."""
+LAST_WORD_S = 20.0
+"""The same once an operator has given up the copies that are unheard."""
 
 
 @dataclass(frozen=True)
@@ -56,14 +60,19 @@ class Start:
         if own.failure:
             raise StoreError(own.failure)
         for peer in peers.values():
-            is_stale = self.awaited and now > peer.sent_at + ASK_AGAIN_S
+            is_stale = self.awaited and now > peer.answered_at + ASK_AGAIN_S
             if not peer.outline or (is_stale and (peer is own or peer.extent.last)):
                 peers.ask(peer, now)
             elif own.outline:
                 peers.doubt(peer, own.outline)
         if not own.outline:
             return None
-        heard = {name: peer for name, peer in peers.items() if peer.outline}
+        patience_s = LAST_WORD_S if self.gives_up else STALLED_S
+        heard = {
+            name: peer
+            for name, peer in peers.items()
+            if peer.outline and (peer is own or peer.is_prompt(now - patience_s))
+        }
         copies = [peer for peer in heard.values() if peer.extent.is_whole]
         source = max(copies, key=lambda peer: (_outline(peer).rank, peer is own), default=None)
         best = _outline(source) if source else Outline()
@@ -118,7 +127,8 @@ class Start:
         if own.request or source.request:
             return False
         shared = best.last if own is source else best.shared_with(_outline(own))
-        if own is not source and not best.has(own.extent.witness):
+        is_alien = own.extent.confirmed > shared or not best.has(own.extent.witness)
+        if own is not source and is_alien:
             shared = 0  # It may have dropped records that the source's log has not released.
         if not shared:
             self._last = Record()

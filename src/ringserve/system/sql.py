@@ -81,6 +81,8 @@ class Database:
         """The file was opened on a full disk, so exclusive mode keeps other connections out."""
         self._connection: Any = None
         self._socket: socket.socket | None = None
+        self._server: dict[str, str] | None = None
+        self._shunned: dict[str, str] | None = None
         self._lock: int | None = None
         self._files: dict[Path, int] = {}
         """The inode of each SQLite file that the connection writes to."""
@@ -213,6 +215,10 @@ class Database:
         self.close()
         self._gone, self._files = None, {}
 
+    def shun_server(self) -> None:
+        """Make the next connection to another of the URL's servers."""
+        self._shunned = self._server
+
     def abort(self) -> None:
         """From any thread: fail the statement that waits for a server. A disk cannot be left."""
         if waited_on := self._socket:
@@ -318,7 +324,9 @@ class Database:
         given_name = settings.get("application_name", "ringserve")[:MAX_NAME]
         settings["application_name"] = f"{given_name} {self._name}"
         settings["client_encoding"] = "utf8"  # Or a database in SQL_ASCII would give text as bytes.
-        self._connection = connection = sql_dial.connect(settings)
+        shunned, self._shunned = self._shunned, None
+        connection, self._server = sql_dial.connect(settings, shunned)
+        self._connection = connection
         self._socket = socket.socket(fileno=os.dup(connection.fileno()))
         connection.execute(f"SET idle_in_transaction_session_timeout = {STALLED_MS}")
         connection.execute(f"SET lock_timeout = {LOCK_MS}")

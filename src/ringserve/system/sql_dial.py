@@ -31,9 +31,12 @@ def servers_of(settings: Mapping[str, str]) -> list[Server]:
     return [{key: values[at] for key, values in lists.items()} for at in range(count)]
 
 
-def connect(settings: Mapping[str, str]) -> psycopg.Connection[Any]:
-    """Raise once every server has failed."""
+def connect(
+    settings: Mapping[str, str], shunned: Server | None = None
+) -> tuple[psycopg.Connection[Any], Server]:
+    """Raise once every server has failed. A `shunned` one is dialled only if it is the only one."""
     servers = servers_of(settings)
+    servers = [server for server in servers if server != shunned] or servers
     results: queue.SimpleQueue[tuple[int, psycopg.Connection[Any] | Exception]]
     results = queue.SimpleQueue()
     won = threading.Lock()
@@ -62,7 +65,7 @@ def connect(settings: Mapping[str, str]) -> psycopg.Connection[Any]:
         while len(failures) < len(servers) or not won.acquire(blocking=False):
             number, result = results.get()
             if not isinstance(result, Exception):
-                return result
+                return result, servers[number]
             failures[number] = f"{':'.join(servers[number].values())}: {result}"
     finally:
         over.set()

@@ -298,6 +298,7 @@ class _Ledger:
 
     def _begin_turn(self, turn: Turn, cache: Cache, loader: Link, tasks: asyncio.TaskGroup) -> None:
         self._turn, self._excuse, cache.log_damage = turn.number, turn.excuse, ""
+        cache.reader.term = turn.first.term if turn.first else 0
         if turn.first:
             view = LoaderView(turn.first, lambda news: loader.send((turn.number, news)))
             self._spell = _Spell(cache, view, tasks)

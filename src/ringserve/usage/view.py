@@ -40,6 +40,8 @@ class Word(Struct, frozen=True, tag=True):
     """A usage record is under way, which may be that of a ledger's process that has died."""
     journaled: Journaled | None
     """None if it is as in the word before."""
+    term: int = 0
+    """The log's."""
 
 
 class Append(Struct, frozen=True, tag=True):

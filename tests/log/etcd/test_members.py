@@ -10,7 +10,9 @@ from contextlib import suppress
 
 import pytest
 
-from ringserve.log.etcd import wal
+from ringserve.log.etcd import start_rule, wal
+from ringserve.log.etcd.client import Credential
+from ringserve.log.etcd.member import start_cold
 from ringserve.proof.local import RINGSERVE, wait_for
 from ringserve.proof.processes import alive, send_signal
 from tests.log.etcd.members import ALL
@@ -128,6 +130,19 @@ def test_a_member_whose_disk_fills_returns_once_it_has_room(members):
     members.commit(3)
     os.unlink(filler)
     members.assert_whole()
+
+
+def test_two_members_that_can_commit_are_never_stopped_for_the_third(members, monkeypatch):
+    """Its etcd cannot start, as on a dead disk."""
+    members.kill(2)
+    shutil.rmtree(data := members.disk(2) / "data")
+    data.touch()
+    members.start(2)
+    wait_for(lambda: "Not a directory" in members.said(2), "its failure")
+    running = members.family(0, 1)
+    monkeypatch.setattr(start_rule, "STUCK_S", 0)
+    assert not start_cold(Credential(members.settings(0) / "member"), members.hosts)
+    assert all(map(alive, running))
 
 
 def test_the_operator_can_start_two_members_without_a_destroyed_one(members):

@@ -3,7 +3,7 @@
 import http.client
 import ssl
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -21,6 +21,15 @@ ANSWER_S = 2.0
 
 class NoAnswerError(StoreError):
     """Every host was silent or refused. A write may still have taken effect."""
+
+    failures: Mapping[str, str] = {}
+    """By host."""
+
+    @classmethod
+    def of(cls, failures: Mapping[str, str]) -> "NoAnswerError":
+        error = cls("; ".join(f"{host}: {why}" for host, why in sorted(failures.items())))
+        error.failures = failures
+        return error
 
 
 class Credential:
@@ -60,15 +69,23 @@ class Client:
 
     def ask(self, path: str, within_s: float = ANSWER_S, **request: object) -> Any:
         """Try each host once, for `within_s` each. Bytes are sent as base64, as etcd expects."""
-        body, failures = msgspec.json.encode(request), []
+        body, failures = msgspec.json.encode(request), {}
         for _ in range(len(self._hosts)):
             try:
                 return self._post(path, body, within_s)
             except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
-                failures.append(f"{self._hosts[0]}: {error}")
-                self.close()
-                self._hosts.rotate(-1)
-        raise NoAnswerError("; ".join(sorted(failures)))
+                failures[self.host] = str(error)
+                self.move_on()
+        raise NoAnswerError.of(failures)
+
+    @property
+    def host(self) -> str:
+        """The one that it asks first."""
+        return self._hosts[0]
+
+    def move_on(self) -> None:
+        self.close()
+        self._hosts.rotate(-1)
 
     def _post(self, path: str, body: bytes, within_s: float) -> Any:
         # An idle connection is readable only if the other end has closed it.

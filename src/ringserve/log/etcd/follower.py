@@ -53,8 +53,6 @@ class Follower:
                     await self._copy_from(peer)
         while step == "tail" and (last := await self.last()).index < goal.index:
             records = await self._worker.call(partial(self._etcd.records_after, last.index))
-            if not records or records[0].index != last.index + 1:
-                raise StoreError("etcd's tail has moved on")
             if records[0].previous != last.digest:
                 step = "diverged"
             else:

@@ -26,7 +26,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from ringserve.log.etcd import folders, start_rule, wal
+from ringserve.log.etcd import agreement, folders, start_rule, wal
 from ringserve.log.etcd.client import ANSWER_S, Client, Credential, NoAnswerError
 from ringserve.log.etcd.start_rule import Disk, Permit, Stopped
 from ringserve.system import clock
@@ -39,6 +39,8 @@ AFTER_FAILURE_S = 3.0
 """An etcd that has failed may fail again at once, as on a full disk."""
 SWEEP_S = 60.0
 """How long a member may take to stop its etcd and read its folder."""
+COMMIT_TRIES = 3
+COMPARE_S = 2.0
 MAX_REQUEST_BYTES = 4096
 TURN_S = 1.5
 """The nth member restarts etcd for new authorities once all three have served for n times this."""
@@ -109,6 +111,11 @@ class Member:
             self._etcd.wait()
             self._etcd = None
 
+    def fail(self) -> None:
+        """End etcd as if it had failed, so that it joins the others anew."""
+        if self._etcd:
+            self._etcd.kill()
+
     def sweep(self) -> Stopped:
         self.stop()
         return Stopped(self._permit, wal.read(self._data), self.watch())
@@ -159,6 +166,8 @@ class Member:
             "ETCD_DATA_DIR": str(self._data),
             "ETCD_INITIAL_CLUSTER_STATE": "new" if new_store else "existing",
             "ETCD_INITIAL_CLUSTER_TOKEN": new_store,
+            # A machine may dial from another of its addresses. The authority signs only members.
+            "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
             "PATH": os.environ.get("PATH", os.defpath),
         }
         self.watch(anew=True)
@@ -187,13 +196,21 @@ def start_cold(credential: Credential, hosts: Sequence[str], attempt: int = 0) -
     """If these members need it, stop them all and start two. Return whether they needed it."""
     members = {host: Client(credential, [host], folders.MEMBER_PORT) for host in hosts}
 
+    waits_s = {host: member.ask("wait") for host, member in members.items()}
+
     def sweep() -> dict[str, Stopped]:
-        answers = {host: member.ask("sweep", SWEEP_S) for host, member in members.items()}
+        """Stopped members go first, so that one which cannot read its disk stops no other."""
+        in_order = sorted(hosts, key=lambda host: waits_s[host] is None)
+        answers = {host: members[host].ask("sweep", SWEEP_S) for host in in_order}
+        answers = {host: answers[host] for host in hosts}
         return msgspec.convert(answers, dict[str, Stopped])
 
     destroyed = [0.0] * (folders.MEMBERS - len(hosts))
-    if not start_rule.needs_cold_start([*(m.ask("wait") for m in members.values()), *destroyed]):
+    if not start_rule.needs_cold_start([*waits_s.values(), *destroyed]):
         return False
+    running = [host for host in hosts if waits_s[host] is None]
+    if len(running) > 1 and _can_commit(Client(credential, running, folders.ETCD_PORT)):
+        return False  # The third waits for a reason of its own, such as a dead disk.
     if not (chosen := start_rule.choose(sweep(), seen := sweep(), attempt)):
         raise NoAnswerError("only one member has data; the store's guide says how to recover")
     new_store = "" if chosen.term else secrets.token_hex(8)
@@ -202,6 +219,15 @@ def start_cold(credential: Credential, hosts: Sequence[str], attempt: int = 0) -
         if not members[host].ask("start", SWEEP_S, seen=seen[host], term=term, new_store=new_store):
             raise NoAnswerError(f"{host} has changed since it was stopped")
     return True
+
+
+def _can_commit(etcd: Client) -> bool:
+    with closing(etcd):
+        for _ in range(COMMIT_TRIES):
+            with suppress(NoAnswerError):
+                return bool(etcd.ask("kv/put", key=b"started"))
+            time.sleep(POLL_S)
+    return False
 
 
 def start_without(folder: Path, destroyed: str) -> bool:
@@ -283,13 +309,31 @@ def _follow_authorities(member: Member, folder: Path) -> None:
     keep_reading(lambda: watch.look(read(), restart), LOOK_S)
 
 
+def _compare_with_others(member: Member) -> None:
+    clients = {host: Client(member.credential, [host], folders.ETCD_PORT) for host in member.hosts}
+    own, others = clients.pop(member.host), list(clients.values())
+
+    def compare() -> None:
+        with suppress(NoAnswerError):
+            if member.waited_s() is None and agreement.is_odd(own, others, ANSWER_S):
+                log.error("this member's data is damaged, since it differs from both others'")
+                member.worker.submit(member.fail).result()
+
+    keep_reading(compare, COMPARE_S)
+
+
 def _defragment(member: Member) -> None:
+    """Give free pages back. An etcd at its quota refuses even the leader that would compact it."""
     own = Client(member.credential, [member.host], folders.ETCD_PORT)
     with suppress(NoAnswerError), closing(own):
-        status = own.ask("maintenance/status")
-        if int(status["dbSize"]) - int(status["dbSizeInUse"]) > MAX_FREE_BYTES:
+        header = (status := own.ask("maintenance/status"))["header"]
+        alarm = {"memberID": header["member_id"], "alarm": "NOSPACE"}
+        is_full = alarm in own.ask("maintenance/alarm", action="GET").get("alarms", [])
+        if is_full:
+            with suppress(NoAnswerError):  # Another member may have done it.
+                own.ask("kv/compaction", DEFRAGMENT_S, revision=header["revision"], physical=True)
+        if is_full or int(status["dbSize"]) - int(status["dbSizeInUse"]) > MAX_FREE_BYTES:
             own.ask("maintenance/defragment", DEFRAGMENT_S)
-            alarm = {"memberID": status["header"]["member_id"], "alarm": "NOSPACE"}
             own.ask("maintenance/alarm", action="DEACTIVATE", **alarm)
 
 
@@ -299,5 +343,6 @@ def run(folder: Path, state_dir: Path) -> NoReturn:
     member = Member(folder, state_dir)
     _follow_authorities(member, folder)
     keep_reading(lambda: member.worker.submit(member.watch).result(), POLL_S)
+    _compare_with_others(member)
     keep_reading(partial(_defragment, member), DEFRAGMENT_S)
     _serve(member, Credential(folder / "member", server=True))

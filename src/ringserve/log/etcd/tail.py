@@ -19,6 +19,8 @@ PART_BYTES = 1 << 20
 """etcd refuses a request of over 1.5 MiB."""
 MAX_TAIL_BYTES = 1 << 30
 """Past this, keys and usage are refused. The journal goes on."""
+KEY_BYTES = 256
+"""What etcd needs for a commit's key. With half-empty pages, the tail stays within its quota."""
 
 _RECORDS = msgspec.msgpack.Decoder(list[Record])
 
@@ -46,7 +48,9 @@ class Head(Struct, frozen=True):
 
     @property
     def tail_bytes(self) -> int:
-        return self.end.written - self.base.written
+        """The room that the tail takes in etcd, at about the most."""
+        records = self.end.position.index - self.base.position.index
+        return self.end.written - self.base.written + KEY_BYTES * records
 
 
 class Change(Struct, frozen=True):
