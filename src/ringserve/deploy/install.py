@@ -90,10 +90,10 @@ class Systemd(Files):
     def start(self, unit: str, verb: str) -> str:
         try:
             self.systemctl(verb, unit)
+            self._await_listening(unit)
             # The loader may have to wait for machines that are not installed yet.
             if unit == LOADER_UNIT and journal.is_absent(self.root):
                 return f"waits for its journal. {journal.advice()}"
-            self._await_listening(unit)
         except RingserveError as error:
             ask = ["journalctl", "--unit", unit, "--lines", "12", "--output", "cat"]
             log = subprocess.run(ask, capture_output=True, text=True, errors="replace").stdout
@@ -127,6 +127,8 @@ def install(machine: Machine, system: Files, only: str = "") -> Iterator[str]:
         raise RingserveError(
             f"{machine.release} is not installed, so nothing was changed; run the whole installer"
         )
+    if system.systemctl("is-active", LOADER_UNIT) == "active":
+        journal.check_new_url(system.root, machine)
     services = {unit: wanted for unit, wanted in machine.services.items() if only in unit}
     held = {str(UNITS / unit) for unit in machine.services.keys() - services.keys()}
 

@@ -8,10 +8,10 @@ import os
 import time
 from pathlib import Path
 
-from ringserve.deploy.machine import SETTINGS, STATE
+from ringserve.deploy.machine import LOADER_UNIT, SETTINGS, STATE, Machine
 from ringserve.log import store
 from ringserve.log.errors import StoreError
-from ringserve.log.etcd.folders import ON_A_LOADER
+from ringserve.log.etcd.folders import ON_A_LOADER, SCHEME
 from ringserve.protocol.cluster import Cluster
 from ringserve.system import store_url
 from ringserve.system.errors import RingserveError
@@ -37,6 +37,21 @@ def is_absent(root: Path) -> bool:
         return store.is_missing(location, Cluster(root / SETTINGS.relative_to("/")).id)
     except RingserveError:
         return True
+
+
+def check_new_url(root: Path, machine: Machine) -> None:
+    """Raise if a running loader would be restarted on a PostgreSQL that does not let it in."""
+    if not (file := machine.files.get(f"{ON_A_LOADER}/url")):
+        return
+    if (url := store_url.text_of(file.data)) == _location(root) or url.startswith(SCHEME):
+        return
+    try:
+        store.is_missing(url, machine.cluster_id)
+    except RingserveError as error:
+        raise RingserveError(
+            f"the store's new URL does not work ({error}), so nothing was changed; if it works "
+            f"only for the loader's user or environment, first stop {LOADER_UNIT}"
+        ) from None
 
 
 def advice() -> str:

@@ -47,12 +47,16 @@ def settings(url: str) -> dict[str, str]:
     return {name: str(value) for name, value in found.items()}
 
 
+def text_of(file: bytes) -> str:
+    return file.decode("utf-8-sig", "surrogateescape").strip()
+
+
 def read(given: str) -> str:
     """A URL, or `@FILE` for the one in that file."""
     if not given.startswith("@"):
         return given
     try:
-        if url := Path(given[1:]).read_text(errors="surrogateescape").strip():
+        if url := text_of(Path(given[1:]).read_bytes()):
             return url
         why = "it is empty"
     except OSError as error:
