@@ -5,13 +5,13 @@ from contextlib import ExitStack, contextmanager
 import httpx
 import pytest
 
+from ringserve.client.failover import COPY_HEADER
 from ringserve.loader.rollout.drains import UNHEARD_S
 from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from tests.faults.endless import ENDLESS, event_ids
 from tests.faults.holders import keep_most_copies_off
-from tests.known.marks import known
 
 KEY = {"Idempotency-Key": "k"}
 
@@ -164,9 +164,8 @@ def test_a_drain_s_only_stream_can_be_resumed_after_its_connection_broke(cluster
         assert all(next(ids, None) for _ in range(25))
 
 
-@known("a drain awaits a client that was cut off for only 5 s")
 def test_a_drain_s_only_stream_can_be_resumed_for_as_long_as_a_transport_tries(cluster):
-    with stream_in_a_drain(cluster) as first:
+    with stream_in_a_drain(cluster, **{COPY_HEADER: "true"}) as first:
         pass
     back_at = now() + 25
     wait_for(lambda: now() > back_at or state(cluster) != "draining", "the client's last try")

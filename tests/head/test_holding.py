@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve.client.failover import PATIENCE_S
 from ringserve.head import holding
 from ringserve.protocol.sessions import CUT_S, HOLD_S, Cancel, Ended, Held, Resume, tokens_of
 from tests.head.ring import RING, Pipeline
@@ -127,6 +128,18 @@ def test_a_lingering_ring_stays_open_for_a_stream_that_may_return(lost, transcri
         ring.run(seconds)
         assert ring.head.drained == ring.head.closing.closed == (not waits)
     ring.run(HOLD_S if was_held else 2)
+    assert ring.head.drained
+
+
+def test_a_drain_waits_for_a_client_that_resumes_streams_for_as_long_as_it_tries():
+    ring = Ring()
+    request = ring.ask(40, 500, transcript=b"", client_resumes=True)
+    ring.head.closing.assigned(5, leaving=True, lingers=True)
+    ring.run(3)
+    ring.head.cancel(Cancel(RING, request.session))
+    ring.run(PATIENCE_S - 1)
+    assert not ring.head.closing.closed
+    ring.run(2)
     assert ring.head.drained
 
 

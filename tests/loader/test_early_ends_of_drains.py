@@ -193,11 +193,16 @@ def test_a_swap_s_new_ring_gets_its_standby_as_soon_as_the_old_answers_there_hav
     assert list(world["h1"].running().values()) == ["b"]
 
 
-def test_heads_wait_for_cut_streams_only_while_no_ring_waits_for_their_room():
+def test_heads_wait_for_cut_streams_unless_the_model_is_down_until_they_leave():
     def lingers():
         return [each.load.generation for each in world["h2"].known.loads if each.lingers]
 
     world = draining(Answering("h1 h2 h3"))
     assert lingers() == [1]
     begin(world, plan("c", PAIR))
-    assert lingers() == []
+    assert lingers() == [1]
+    world = Answering("h1 h2")
+    world.load(plan("a", PAIR))
+    world["g1"].busy = world["h1"].busy = True
+    begin(world, plan("b", PAIR, strategy="swap"))
+    assert world.states()[1] == "draining" and lingers() == []

@@ -1,6 +1,6 @@
 # A tenant's new requests take the places of its cut streams
 
-Tried, and still open. Found by an independent tester, a model: part `last-clients`, script `cut-stream-loses-its-place-to-new-requests.py`.
+Tried, undone, and then fixed. Found by an independent tester, a model: part `last-clients`, script `cut-stream-loses-its-place-to-new-requests.py`.
 
 **How it shows.** A tenant keeps its `sessions` full, and its balancer restarts. All four streams end in `overloaded`.
 
@@ -14,3 +14,6 @@ That is plain use, so the patch was dropped. When the new request comes, the two
 request would lose another stream. A resume could wait at the head for the tenant's next free place, but that needs a new queue.
 
 **Test.** `test_a_cut_stream_is_resumed_though_its_tenant_has_sent_another_request` is expected to fail.
+
+**Fixed later,** by holding the place [from the resume](../../decisions/a-cut-stream-keeps-its-place.md) and not from the cut. That test passes. The resume
+waits for the tenant's next free seat, for up to the gateway's longest silence, which is 180 s by default.

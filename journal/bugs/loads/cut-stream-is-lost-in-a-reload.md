@@ -16,3 +16,6 @@ The report's `resumable` was not used, since that also holds up a swap, which wo
 **Cost.** A drain whose last client leaves ends 5 s later. Nothing tells such a client from one that was cut off, so the transport's
 whole 30 s would hold up ordinary reloads. A client that returns later, to a ring with no other stream, still gets the 410 of a generation that is gone.
 `test_a_drain_s_only_stream_can_be_resumed_for_as_long_as_a_transport_tries` is expected to fail for that.
+
+**Later.** `Ringserve-Copy` does tell a client that resumes from one that never will, so a drain [waits 30 s for those](../../decisions/a-cut-stream-keeps-its-place.md).
+That test now sends the header, as a transport does, and passes.

@@ -178,6 +178,8 @@ class Answers:
         if not (request and request.ring and admits(request.ring.id, message.ring)):
             return
         ring = request.ring
+        if message.keeps_place or ring is request.kept_on:
+            request.kept_on = ring if message.keeps_place else None
         if message.reason == "taken_over":  # No head may refuse a replay, so it gets none.
             self._roster.fail(
                 request, ApiError("stream_resumed", "a resend has taken this stream over")
@@ -208,7 +210,7 @@ class Answers:
         else:
             request.refusals += 1
         request.avoid[ring.id] = now + max(1, message.retry_after_s)
-        if request.is_flex and message.reason == "overloaded":
+        if (request.is_flex or request.kept_on) and message.reason == "overloaded":
             request.await_room(now)
             self.placer.place(now, request)
             return

@@ -170,6 +170,8 @@ class Request:
     refusals: int = 0
     offered_at: float = 0
     """When a head was first asked to take it, since it last lost a session."""
+    kept_on: RingView | None = None
+    """The ring that has kept the place of the stream which this resumes."""
     resumed: bool = False
     """It has lost a session or waited for a ring, so the next ring may not refuse it for load."""
     held: bool = False
@@ -401,6 +403,7 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
         conversation=request.conversation.key,
         later_turn=request.conversation.earlier_rows > 0,
         resumed=request.resumed,
+        client_resumes=request.arrival.keeps_copy or request.arrival.position is not None,
         flex=request.is_flex,
         waited_s=max(0, now - request.token_at),
         began=began,

@@ -199,6 +199,9 @@ class Router:
         if not self._rings.holds(generation):
             return None
         pool = self._generation_pool(generation)
+        kept = request.kept_on
+        if kept and kept in pool.rings and not (request.made or request.avoids(now, kept)):
+            return kept
         if pool.rings and not (request.draft or request.is_flex):
             picked, request.away_from_cache = pool.pick(request.conversation, self.homes)
             return picked

@@ -376,8 +376,11 @@ class Head:
         tenants.beside = []  # Or a generation that has ended would stay in memory.
 
     def resume(self, gateway: int, request: Resume) -> None:
-        held = self._service.resume(gateway, request) if self._service else None
-        self.out.append((gateway, held or Ended(self.id, request.session, "not_held")))
+        service = self._service
+        held = service.resume(gateway, request) if service else None
+        keeps_place = bool(service and service.keeps_place(request.request))
+        not_held = Ended(self.id, request.session, "not_held", keeps_place=keeps_place)
+        self.out.append((gateway, held or not_held))
 
     def confirmed(self, gateway: int, asked_at: float) -> None:
         if self._service:

@@ -76,6 +76,8 @@ class Holding:
         self._allowance = float(SENT_BYTES_PER_S)
         self._awaited_s = 0.0
         """For how much longer the client of a stream that is not held may resend it."""
+        self._cut: dict[bytes, float] = {}
+        """By request, until when a drain waits for a stream whose connection has closed."""
 
     @property
     def is_needed(self) -> bool:
@@ -84,7 +86,15 @@ class Holding:
 
     @property
     def was_cut(self) -> bool:
-        return self._awaited_s > 0 or any(map(_is_cut, self._running.values()))
+        return self._awaited_s > 0 or bool(self._cut) or any(map(_is_cut, self._running.values()))
+
+    def has_begun(self, session: int) -> bool:
+        """Whether its client can have an event's id."""
+        return session in self._running and bool(self._running[session].transcript)
+
+    def is_running(self, request: bytes) -> bool:
+        streams = self._by_request.get(request, ())
+        return any(each.session and not _is_closed(each) for each in streams)
 
     def follow(self, session: Whole) -> None:
         asked = session.request
@@ -130,12 +140,11 @@ class Holding:
         self._readers.pop(gateway, None)
 
     def hold(self, session: Whole, served_s: float) -> bool:
-        """Take a session that has lost its gateway, if its client can have an event's id."""
-        stream = self._running.get(session.id)
-        if stream is None or not stream.transcript:
+        """Take a session that has lost its gateway, if it can be resumed."""
+        if not self.has_begun(session.id):
             self._awaited_s = HOLD_S  # Its gateway may only be cut off, and will then replay it.
             return False
-        stream.until = served_s + HOLD_S
+        self._running[session.id].until = served_s + HOLD_S
         return True
 
     def take(self, request: bytes, new_id: int) -> Stream | None:
@@ -163,9 +172,16 @@ class Holding:
         self._awaited_s -= passed_s
         for session, stream in list(self._running.items()):
             if _is_cut(stream):
-                self._awaited_s = max(self._awaited_s, CUT_S)
+                assert stream.session
+                resumes = stream.resumes or stream.session.request.client_resumes
+                self._cut[stream.request] = served_s + (HOLD_S if resumes else CUT_S)
             if stream.until < served_s or _is_closed(stream):
                 self._drop(session)
+        self._cut = {
+            request: until
+            for request, until in self._cut.items()
+            if served_s < until and not any(s.transcript for s in self._by_request.get(request, ()))
+        }
         abandoned, self._abandoned = self._abandoned, []
         return [session for session in abandoned if session.state is not State.CLOSED]
 

@@ -7,10 +7,13 @@ from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from ringserve.backends.answer import Finish
 from ringserve.backends.choices import SCORED, Choices
 from ringserve.backends.interface import Token
 from ringserve.head.admission import Admission
+from ringserve.head.cuts import Cuts
 from ringserve.head.devices import Devices
 from ringserve.head.epoch import Flight
 from ringserve.head.group import Followers, Group, has_memory_for, is_over_memory
@@ -18,7 +21,7 @@ from ringserve.head.holding import Holding
 from ringserve.head.mirroring import Mirrors
 from ringserve.head.own_rows import OwnRows
 from ringserve.head.rates import Rate
-from ringserve.head.session import Session, Whole
+from ringserve.head.session import Priority, Session, Whole
 from ringserve.head.states import State
 from ringserve.head.tables import rows_of
 from ringserve.head.work import Work
@@ -73,6 +76,7 @@ class Service:
         self.work = work
         self.totals = totals
         self.holding = Holding()
+        self._cuts = Cuts()
         self._own_rows = OwnRows(work.cache)
         self.mirrors = Mirrors(work.cache)
         self.is_timed = False
@@ -99,6 +103,8 @@ class Service:
         work.queues.unserved_s = now - self.served_s  # It may not have ticked yet, or for long.
         if self._find(request.session):
             return
+        if self._is_back(request):
+            request = replace(request, resumed=True)
         if blocks_for(request.longest) > work.cache.whole_size:
             self._out.append((gateway, Ended(self._ring, request.session, "too_large")))
         elif request.choices:
@@ -123,11 +129,26 @@ class Service:
             self._pass_on(group, now)  # It may have no row to run.
 
     def _admits(self, session: Session, now: float) -> bool:
+        asked, cuts = session.request, self._cuts
+        is_back = self._is_back(asked) and not session.is_flex
         retry_after_s = self._admission.judge(session, self.limits, now)
+        if session.refusable and not session.is_flex and cuts.is_owed_a_seat(asked.tenant):
+            retry_after_s = retry_after_s or 1
         if retry_after_s and not session.is_under_way:
+            if is_back:
+                cuts.lacks_seat(asked.tenant, asked.request, self.served_s)
             self._refuse(session, retry_after_s)
             return False
+        if is_back:
+            cuts.seated(asked.tenant, asked.request)
+            session.hasten(min(session.priority, Priority.PREEMPTED))
         return True
+
+    def _is_back(self, request: Open) -> bool:
+        return request.transcript is not None and self.keeps_place(request.request)
+
+    def keeps_place(self, request: bytes) -> bool:
+        return request in self._cuts and not self.holding.is_running(request)
 
     def _refuse(self, session: Session, retry_after_s: float) -> None:
         self.totals.refused += session.request.purpose == "client" and not session.is_flex
@@ -136,7 +157,9 @@ class Service:
     def _tell(
         self, session: Whole, reason: Reason, retry_after_s: float = 0, why: str = ""
     ) -> None:
-        ended = Ended(self._ring, session.id, reason, retry_after_s, why=why)
+        ended = Ended(self._ring, session.id, reason, retry_after_s, why)
+        if reason == "overloaded" and self._is_back(session.request):
+            ended = replace(ended, keeps_place=True)
         self._out.append((session.gateway, ended))
 
     def _find(self, session_id: int) -> Whole | None:
@@ -163,6 +186,8 @@ class Service:
         if session := self._find(session_id):
             if isinstance(session, Session) and session.made:
                 self.work.room.forecast.learn(session, cut_short=False)
+            if self.holding.has_begun(session_id):
+                self._cuts.add(session.request.request, self.served_s)
             self._close(session)
             self.make_room()
 
@@ -222,6 +247,7 @@ class Service:
         self.served_s += served_s
         self.work.tick(self.limits, served_s, self.served_s, now)
         self._admission.tick(self.limits, served_s, now)
+        self._cuts.expire(self.served_s)
         self._followers.open_some(self.served_s)
         self.make_room()
         self._holds_too_much = is_over_memory(self._groups.values())

@@ -102,9 +102,14 @@ class Assignments:
 
 
 def lingering(state: State) -> set[int]:
-    """The draining generations that wait for cut streams to resume. Rolled-back ones do not."""
+    """The draining generations that wait for cut streams to resume.
+
+    Rolled-back ones do not, nor those of a model that is down until a ring gets their room.
+    """
     loads = state.live.values()
-    hurried = {live.lineage for live in loads if not live.held and live.within(RingState.WAITING)}
+    main = [live for live in loads if not live.held]
+    hurried = {live.lineage for live in main if live.within(RingState.WAITING)}
+    hurried -= {live.lineage for live in main if live.within(RingState.SERVING)}
     return {
         live.generation
         for live in loads

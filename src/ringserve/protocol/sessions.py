@@ -22,7 +22,7 @@ RETURN_S = 2.0
 HOLD_S = 30.0
 """A stream can be resumed for this long after it was cut, or after its last token."""
 CUT_S = 5.0
-"""A stream whose connection closed may come back, so a drain beside a successor waits this long.
+"""A drain waits only this long for a cut stream whose client has shown no sign that it resumes.
 Most such clients have left for good, and the load waits too."""
 DRAIN_S = 270.0
 """A draining ring takes later turns and resends for at most this long. With the time to place a
@@ -104,6 +104,8 @@ class Open(Struct, frozen=True, tag=True):
     """It waits, and gets only the time and the cache that other sessions leave."""
     cached_by_choice: tuple[int, ...] = ()
     """With `choices`, the parts of `cached`."""
+    client_resumes: bool = False
+    """Its client keeps a copy, or has resumed it before, so a drain waits `HOLD_S` for it."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -204,6 +206,8 @@ class Ended(Struct, frozen=True, tag=True):
     retry_after_s: float = 0
     why: str = ""
     """For the client, in place of the reason's usual text. Nothing is decided by it."""
+    keeps_place: bool = False
+    """The request's stream was cut on this ring, which will take it as soon as it has a seat."""
 
 
 class Progress(Struct, frozen=True, tag=True):
