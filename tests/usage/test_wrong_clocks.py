@@ -43,6 +43,7 @@ def test_a_start_with_a_slow_clock_changes_no_export(books):
     assert [gap.accepted for gap in exported[1]] == [True]
     books.silent.add("h5")
     set_clock(books, -3600)
+    assert books.export(**period) == exported
     set_clock(books, 3610)
     books.checkpoint(1)
     assert books.export(**period) == exported

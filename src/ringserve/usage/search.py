@@ -164,10 +164,9 @@ class Search:
             self._gaps = [gap for gap in self._gaps if gap.cause != gaps.NO_OUTCOMES]
         if not (is_closed or self._collected.is_sure):
             self._gaps.append(make_gap("unsure", UNSURE, min(head.closed, until), until))
-        if query.until is not None and self._until > until:
-            self._gaps.append(make_gap("future", "the period has not ended", until, self._until))
-        elif self._since > through:
-            self._gaps.append(make_gap("future", "the period has not ended", until, self._since))
+        end = self._since if query.until is None else self._until
+        if end > through and listed is None:  # A final period has ended, whatever a clock says.
+            self._gaps.append(make_gap("future", "the period has not ended", until, end))
         asked = -FOR_EVER if query.since is None else query.since, query.until
         if query.until is not None and (self._since, self._until) != asked:
             cause = "the period's details have expired, so only whole hours can be reported exactly"
