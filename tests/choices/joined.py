@@ -15,6 +15,7 @@ from ringserve.cli.reference import answer
 from ringserve.gateway.api.request import parse
 from ringserve.gateway.arrivals import resuming
 from ringserve.gateway.bills import Bills
+from ringserve.gateway.grants import Grant
 from ringserve.gateway.instructions import Begin, Fail, Passed, Placed, Text, ToHead
 from ringserve.gateway.reply import Reply
 from ringserve.gateway.requests import Arrival
@@ -100,7 +101,10 @@ class Joined(Pipeline):
         call = Call(next(self._numbers), body, room)
         ask = parse(json.dumps(body | {"ringserve_copy": copy}).encode(), chat=None)
         keeps_copy = copy is not None
-        arrival = Arrival(call.number, tenant, ask, 0, share=Share(**share), keeps_copy=keeps_copy)
+        grant = Grant(share=Share(**share))
+        arrival = Arrival(
+            call.number, tenant, ask, 0, credential=lambda: grant, keeps_copy=keeps_copy
+        )
         arrival = resuming(arrival, event_id) if event_id else arrival
         self._replies[call.number] = Reply(call, arrival, self._bills, lambda _: True)
         self.gateway.arrived(self.now, arrival)

@@ -197,7 +197,8 @@ class Rig:
         body = {"model": "m", "messages": messages, "stream": True, "max_tokens": 50, **options}
         ask = parse(json.dumps(body).encode(), chat=True)
         client = self.clients[number] = Client(number)
-        self.call("arrived", Arrival(number, tenant, ask, 0.0, key, generation, grant=grant))
+        credential = grant if callable(grant) else lambda: grant
+        self.call("arrived", Arrival(number, tenant, ask, 0.0, key, generation, credential))
         return client
 
     def answered(self, generation, *turns):

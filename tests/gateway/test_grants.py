@@ -15,14 +15,24 @@ SLOW = Grant(tokens_per_minute=60)
 """A token a second."""
 
 
-def test_a_key_gets_only_its_models_also_by_default_and_by_generation():
+def test_a_key_gets_only_its_models_and_is_told_of_no_other():
     rig = Rig(load(1, a=SERVING), load(2, name="other", b=SERVING))
     only = Grant(models=("other",))
-    refused = [rig.ask(grant=only), rig.ask(grant=only, model=None)]
+    refused = [rig.ask(grant=only), rig.ask(grant=Grant(models=("gone",)), model=None)]
     refused.append(rig.ask(grant=only, model=None, generation=1))
     assert [each.code for each in refused] == 3 * ["permission_denied"] and not rig.opens
+    missing = [rig.ask(grant=only, model="x"), rig.ask(grant=only, model="other", generation=1)]
+    assert not any("'m'" in str(each.error) for each in refused + missing)
+    assert str(missing[0].error).endswith("ask for 'other'")
     rig.ask(grant=only, model="other")
-    assert [each.ring.generation for each in rig.opens] == [2]
+    rig.ask(grant=only, model=None)
+    assert [each.ring.generation for each in rig.opens] == [2, 2]
+
+
+def test_a_forbidden_model_is_refused_at_once_while_it_is_down():
+    rig = Rig(load(1, a=SERVING))
+    rig.report(1, "a", healthy=False)
+    assert rig.ask(grant=Grant(models=("other",))).code == "permission_denied"
 
 
 def test_only_a_key_with_canaries_may_name_a_held_generation():

@@ -9,7 +9,7 @@ from ringserve.gateway import metrics
 from ringserve.gateway.tally import MAX_GENERATIONS
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.sessions import Ended, Open
-from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, WAITING, Rig, load, ring_id
+from tests.gateway.rig import ALL, DRAINING, LIMITS, PLACING, SERVING, WAITING, Rig, load, ring_id
 from tests.safeguards.rig import GATEWAY, RING, Leader, assignment
 
 BOTH = "m", "n"
@@ -41,7 +41,7 @@ def test_a_request_with_no_model_gets_the_oldest_model_however_new_its_generatio
     rig = serving(other(2, b=SERVING), load(3, a=SERVING))
     assert [side(rig, model=name) for name in (None, "m", "n")] == [3, 3, 2]
     assert side(rig, model=None, generation=2) == 2
-    assert rig.core.router.tokenizer_for(None, None)[0].number == 3
+    assert rig.core.router.tokenizer_for(None, None, ALL)[0].number == 3
     assert list(rig.core.rings.models) == ["m", "n"]
     assert "'m' or 'n'" in str(rig.ask(model="o").error)
     assert rig.ask(model="m", generation=2).code == "model_not_found"
@@ -49,7 +49,7 @@ def test_a_request_with_no_model_gets_the_oldest_model_however_new_its_generatio
 
 def test_tokens_are_counted_in_a_swap_by_the_generation_that_chats_wait_for():
     rig = Rig(load(1, a=DRAINING), load(2, swap=True, a=WAITING))
-    assert rig.core.router.tokenizer_for("m", None)[0].number == 2
+    assert rig.core.router.tokenizer_for("m", None, ALL)[0].number == 2
 
 
 @pytest.mark.parametrize("oldest", [[load(1, a=SERVING)], []], ids=["broken", "with no load"])

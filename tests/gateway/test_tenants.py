@@ -35,7 +35,8 @@ def test_a_tenant_s_table_gives_its_weight_and_limits(tmp_path):
     table = b'[bob]\nkey = ["k2", "k3"]\nweight = 3\nsessions = 20\ncache_rows = 9000\n'
     keys = keys_from(tmp_path, b'ann = "k1"\ncy = {key = "k4", monitor = true}\n' + table)
     assert keys.tenant(b"Bearer k3") == "bob" and keys.monitors == {"cy"}
-    assert keys.shares == {"ann": Share(), "bob": Share(3, 20, 9000), "cy": Share()}
+    shares = {tenant: grant.share for tenant, grant in keys.grants.items()}
+    assert shares == {"ann": Share(), "bob": Share(3, 20, 9000), "cy": Share()}
 
 
 def look(watched, times=SETTLED_LOOKS):

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.answer import Finish
 from ringserve.gateway.api.request import parse
+from ringserve.gateway.grants import Grant
 from ringserve.gateway.requests import Arrival
 from ringserve.protocol.control import Current
 from ringserve.protocol.plan.schema import Limits
@@ -38,7 +39,9 @@ def test_a_tenant_at_its_own_limit_on_some_rings_is_offered_to_all_the_others():
     rig = Rig(load(1, **dict.fromkeys("abcdef", SERVING)))
     client = rig.clients[1] = Client(1)
     ask = parse(b'{"prompt": "hello"}', chat=False)
-    rig.call("arrived", Arrival(1, "t", ask, 0.0, share=Share(sessions=2)))
+    rig.call(
+        "arrived", Arrival(1, "t", ask, 0.0, credential=lambda: Grant(share=Share(sessions=2)))
+    )
     while not client.error:
         rig.hear(Ended(rig.opens[-1].ring, rig.opens[-1].session, "overloaded", 1))
     assert len({opened.ring for opened in rig.opens}) == len(rig.opens) == 6

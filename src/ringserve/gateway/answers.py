@@ -107,6 +107,9 @@ class Answers:
                 if index > len(draft.tokens):
                     self.placer.replay(now, request, ring)
                 continue
+            if not index and (refusal := self.placer.check_rights(request)):
+                self._roster.fail(request, refusal)
+                continue
             position = request.arrival.position
             is_known = position is not None and index < position.end
             if is_known:
@@ -221,7 +224,7 @@ class Answers:
         refusal = ApiError("overloaded", text, retry_after_s=retry_after_s)
         is_late = now - request.offered_at >= ring.generation.limits.queue_s
         # A tenant that is at its own limit on some rings may still have room on any other.
-        rings = len(ring.generation.rings) if request.arrival.share.is_limited else 0
+        rings = len(ring.generation.rings) if request.grant.share.is_limited else 0
         if request.is_flex and request.fixed is None:
             self.placer.place(now, request)
         elif is_late or request.refusals >= max(MAX_REFUSALS, rings):
@@ -290,7 +293,7 @@ class Answers:
                 request.progress_at = now  # The drain brings its ring nearer.
             if now - request.arrived_at > ANNOUNCE_S and not (draft and draft.flowing):
                 self._announce(request)
-            if error := deadlines.passed(request):
+            if error := self.placer.check_rights(request) or deadlines.passed(request):
                 self._roster.fail(request, error)
             elif error := deadlines.stall(request):
                 may_leave = request.fixed is None and request.state in WAITING

@@ -14,11 +14,16 @@ from ringserve.gateway.api.ids import (
 )
 from ringserve.gateway.api.streams import HEADER, bad_id, parse_event_id
 from ringserve.gateway.conversation import recognise
+from ringserve.gateway.copies import Scope, checked
+from ringserve.gateway.grants import Grant
 from ringserve.gateway.requests import Arrival, KeyState, Origin, Request
 
 
-def resuming(arrival: Arrival, event_id: bytes) -> Arrival:
-    """Return the arrival as a resend of the event's completion, which needs no store."""
+def resuming(arrival: Arrival, event_id: bytes, cluster_id: str = "") -> Arrival:
+    """Return the arrival as a resend of the event's completion, which needs no store.
+
+    This checks the client's copy, which takes about as long as parsing it did.
+    """
     position = parse_event_id(event_id)
     completion, key = position.completion, arrival.key
     if not arrival.ask.event_ids:
@@ -26,7 +31,9 @@ def resuming(arrival: Arrival, event_id: bytes) -> Arrival:
     if key and key != str(completion) and key_nonce(arrival.tenant, key) != completion.nonce:
         text = f"this {HEADER} is not from the answer to this Idempotency-Key"
         raise ApiError("idempotency_key_reused", text, param=HEADER)
-    return replace(arrival, key=str(completion), position=position)
+    scope = Scope(cluster_id, arrival.tenant, completion.request, completion.load_id)
+    copy = checked(scope, arrival.ask.copy) if arrival.keeps_copy else b""
+    return replace(arrival, key=str(completion), position=position, copy=copy)
 
 
 def make_request(now: float, arrival: Arrival, random: Random) -> tuple[Request, ApiError | None]:
@@ -49,6 +56,7 @@ def make_request(now: float, arrival: Arrival, random: Random) -> tuple[Request,
         fixed=earlier.generation if earlier else arrival.generation,
         origin=Origin(earlier.load_id) if earlier else None,
         token_at=now,
+        grant=arrival.credential() or Grant(),
     )
     refusal = _refusal(request, earlier) if earlier else None
     if earlier and not refusal:

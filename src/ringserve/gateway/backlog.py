@@ -49,7 +49,9 @@ class Backlog:
 
     def _model(self, request: Request) -> str:
         """Unknown names share one bound, or a client could have a new one with each name."""
-        model = self._rings.model_for(request.arrival.ask.model, request.fixed)
+        model = self._rings.model_for(
+            request.arrival.ask.model, request.grant.allows, request.fixed
+        )
         return model if self._rings.of(model) else ""
 
 

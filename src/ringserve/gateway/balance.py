@@ -140,7 +140,7 @@ def best(now: float, request: Request, rings: Iterable[RingView]) -> RingView | 
 
 def is_in_vain(request: Request, ring: RingView) -> bool:
     """Whether a request that was refused for load would only add to an overload on this ring."""
-    if not request.refusals or request.arrival.share.is_limited:
+    if not request.refusals or request.grant.share.is_limited:
         return False
     rows = request.conversation.earlier_rows
     return strain(ring, rows) > (MISSES if rows else LAST_RESORT)

@@ -53,7 +53,8 @@ class Canaries:
     def holds(self, now: float, arrival: Arrival) -> bool:
         """Whether the request must wait for news. If so, `release` gives it back."""
         ask = arrival.ask
-        canary = self.of(self._rings.model_for(ask.model))
+        grant = arrival.credential()
+        canary = self.of(self._rings.model_for(ask.model, grant.allows)) if grant else None
         if not canary or all(ring.report.gateways == 1 for ring in canary.rings):
             return False
         if arrival.generation is not None or ask.session or parse_completion_id(arrival.key or ""):

@@ -4,12 +4,14 @@
   stores it, and it outlives any number of lost hosts and gateways.
 - Each piece is encrypted and authenticated for one tenant, request and load, and for its place in
   the answer. A piece that fails that check is ignored, and its tokens are decoded again.
+- Pieces are checked where the body is parsed, so a large copy holds up no other stream.
 - The copy never holds an answer's last token, so only a ring can end an answer.
 """
 
 from base64 import b64decode, b64encode
 from contextlib import suppress
 from hashlib import blake2b
+from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
@@ -19,25 +21,43 @@ from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES
 
 PIECE_BYTES = 64
 """A piece leaves once this much is new, which is about five tokens."""
+MAX_PIECES = 2 * MAX_TRANSCRIPT_BYTES // PIECE_BYTES
+"""Twice what the longest answer has. Any more are ignored."""
+
+
+class Scope(NamedTuple):
+    cluster_id: str
+    tenant: str
+    request: bytes
+    load_id: int
+
+    def cipher(self) -> AESSIV:
+        return AESSIV(blake2b(msgpack.encode(self), digest_size=32).digest())
+
+
+def checked(scope: Scope, returned: str) -> bytes:
+    """The transcript in the pieces that a client has sent back."""
+    cipher, transcript = scope.cipher(), bytearray()
+    for piece in returned.split(maxsplit=MAX_PIECES)[:MAX_PIECES]:
+        if len(piece) > PIECE_BYTES:
+            with suppress(InvalidTag, ValueError):
+                transcript += cipher.decrypt(b64decode(piece), [b"%d" % len(transcript)])
+    return bytes(transcript)
 
 
 class Copy:
-    def __init__(self, scope: tuple[object, ...], returned: str, transcript: bytearray) -> None:
-        """`returned` has the pieces that the client sent back. `transcript` is the draft's own."""
-        self._cipher = AESSIV(blake2b(msgpack.encode(scope), digest_size=32).digest())
+    def __init__(self, scope: Scope, clients: bytes, transcript: bytearray) -> None:
+        """`clients` is the transcript that the client has, and `transcript` is the draft's own."""
+        self._cipher = scope.cipher()
         self._transcript = transcript
-        self._checked = bytearray()
-        for piece in returned.split():
-            with suppress(InvalidTag, ValueError):
-                place = b"%d" % len(self._checked)
-                self._checked += self._cipher.decrypt(b64decode(piece), [place])
-        self._client_bytes = len(self._checked)
+        self._checked = clients
+        self._client_bytes = len(clients)
 
     def take_if_ahead(self) -> bytes:
         """Return the client's transcript if it extends the ring's, and forget it in any case."""
-        checked, self._checked = self._checked, bytearray()
-        is_ahead = len(checked) > len(self._transcript) and checked.startswith(self._transcript)
-        return bytes(checked) if is_ahead else b""
+        clients, self._checked = self._checked, b""
+        is_ahead = len(clients) > len(self._transcript) and clients.startswith(self._transcript)
+        return clients if is_ahead else b""
 
     def comment(self) -> bytes:
         """The line that brings the client's copy up to date, if enough of the answer is new."""

@@ -1,5 +1,6 @@
 """Takes each waiting request to a session, or to the state that names its obstacle.
 
+- No request gets a session or a first token that its API key does not allow at that moment.
 - An idempotency key is looked up before any session opens, so that a resend runs no row elsewhere.
 - A session on a broken ring is given up only once another ring takes the request, so that a pause
   costs no replay where there is nowhere else to go. If the broken ring is back before the other
@@ -14,7 +15,8 @@ from ringserve.gateway.api.prompt import Prompt, check_size, prepare
 from ringserve.gateway.backlog import Backlog
 from ringserve.gateway.balance import is_in_vain
 from ringserve.gateway.births import Births
-from ringserve.gateway.copies import Copy
+from ringserve.gateway.copies import Copy, Scope
+from ringserve.gateway.grants import forbidden_model, revoked_key
 from ringserve.gateway.instructions import Instruction, Placed, ToHead, Tokenize
 from ringserve.gateway.pacing import Pacing
 from ringserve.gateway.questions import Questions
@@ -57,7 +59,11 @@ class Placer:
         roster = self.roster
         roster.move(request, State.NEEDS_RING)
         try:
-            if (ring := self._choose(now, request)) and not (refusal and is_in_vain(request, ring)):
+            if denial := self.check_rights(request):
+                roster.fail(request, denial)
+            elif (ring := self._choose(now, request)) and not (
+                refusal and is_in_vain(request, ring)
+            ):
                 roster.move(request, self._try_ring(now, request, ring))
             elif refusal:
                 roster.fail(request, refusal)
@@ -66,6 +72,19 @@ class Placer:
         except ApiError as error:
             # The traceback would keep the request alive in a cycle.
             roster.fail(request, error.with_traceback(None))
+
+    def check_rights(self, request: Request) -> ApiError | None:
+        """Read what its key allows now. Return its refusal, unless it has a token already."""
+        grant = request.arrival.credential()
+        request.grant = grant or request.grant
+        if request.made:
+            return None
+        if grant is None:
+            return revoked_key()
+        draft = request.draft
+        model = draft.generation.model if draft else self._router.model_of(request)
+        is_known = model in self._rings.names or self._rings.of(model)
+        return forbidden_model() if is_known and not grant.allows(model) else None
 
     def place_waiting(self, now: float) -> None:
         self._inline_left = INLINE_BURST
@@ -85,7 +104,7 @@ class Placer:
         if request := self.roster.requests.get(client):
             request.has_tokenizer_job = False
             if isinstance(result, Prompt):
-                request.prompts[load_id] = result
+                request.keep_prompt(load_id, result)
             if request.state is not State.TOKENIZING or self._stays(request):
                 return
             if isinstance(result, Prompt):
@@ -170,12 +189,14 @@ class Placer:
 
     def _is_granted(self, now: float, request: Request, generation: Generation) -> bool:
         """False if flex work must wait for its tenant's rate. Any other obstacle is raised."""
-        arrival, is_resend = request.arrival, request.origin is not None
-        arrival.grant.check(generation, is_named=bool(arrival.generation) and not is_resend)
-        wait_s = self.roster.rates.wait_s(now, arrival.tenant, arrival.grant, is_resend=is_resend)
+        if request.made:
+            return True
+        arrival, grant, is_resend = request.arrival, request.grant, request.origin is not None
+        grant.check(generation, is_named=bool(arrival.generation) and not is_resend)
+        wait_s = self.roster.rates.wait_s(now, arrival.tenant, grant, is_resend=is_resend)
         is_over = wait_s > 0 and not request.session
         if is_over and not request.is_flex:
-            text = f"this key may use {arrival.grant.tokens_per_minute:,} tokens a minute"
+            text = f"this key may use {grant.tokens_per_minute:,} tokens a minute"
             raise ApiError("rate_limit_exceeded", text, retry_after_s=wait_s)
         return not is_over
 
@@ -203,6 +224,8 @@ class Placer:
 
     def _prompt(self, now: float, request: Request, generation: Generation) -> Prompt | None:
         """Return None if the prompt must wait for a `Tokenize`."""
+        if request.draft and request.draft.generation is generation:
+            return request.draft.prompt
         ask, load_id = request.arrival.ask, generation.load.load_id
         if load_id not in request.prompts and not request.has_tokenizer_job:
             assert generation.tokenizer, "a ring is chosen only once its tokenizer is loaded"
@@ -214,7 +237,7 @@ class Placer:
             size = ask.size + MESSAGE_SIZE * len(ask.messages or ask.extras.more_prompts)
             if size <= min(INLINE_SIZE, self._inline_left) and not ask.has_grammar:
                 self._inline_left -= size
-                request.prompts[load_id] = prepare(*work)
+                request.keep_prompt(load_id, prepare(*work))
             else:
                 request.has_tokenizer_job = True
                 self._out.append(Tokenize(request.arrival.client, load_id, *work))
@@ -235,7 +258,7 @@ class Placer:
                 draft.transcript = bytearray()
                 if arrival.keeps_copy:
                     scope = self._rings.cluster_id, arrival.tenant, request.id, ring.id.load_id
-                    draft.copy = Copy(scope, arrival.ask.copy, draft.transcript)
+                    draft.copy = Copy(Scope(*scope), arrival.copy, draft.transcript)
         return draft
 
     def _open(self, now: float, request: Request, ring: RingView, draft: Draft) -> None:
@@ -244,7 +267,7 @@ class Placer:
             request.cached_on.fled[client] = request.made
         is_holder = ring is holder(self._rings, request)
         if not request.session:
-            self.roster.rates.count(request.arrival.tenant, request.arrival.grant, request.rows)
+            self.roster.rates.count(request.arrival.tenant, request.grant, request.rows)
         request.note_session(now, ring, self._random.randrange(1, 1 << 63))
         request.began = request.began or self.births.arrived_at(request)
         self.roster.sessions[request.session] = ring.sessions[request.session] = request

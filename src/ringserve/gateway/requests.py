@@ -18,12 +18,12 @@ from ringserve.gateway.api.text import AnswerText
 from ringserve.gateway.conversation import Conversation
 from ringserve.gateway.copies import Copy
 from ringserve.gateway.explain.account import Account
-from ringserve.gateway.grants import Grant
+from ringserve.gateway.grants import Credential, Grant
 from ringserve.gateway.rings import Generation, RingView
 from ringserve.gateway.states import HAS_FOUND_RING, State
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId, written_name
-from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Open, Share, Tokens
+from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Open, Tokens
 from ringserve.protocol.usage import CLOSE_S, NEVER, Delivery, Result, Sending
 
 
@@ -39,7 +39,7 @@ class Arrival(Struct, frozen=True):
     """The `Idempotency-Key` header."""
     generation: int | None = None
     """The `Ringserve-Generation` header."""
-    share: Share = Share()
+    credential: Credential = Grant
     waited_s: float = 0
     """How long its body waited to be parsed."""
     position: Position | None = None
@@ -48,7 +48,8 @@ class Arrival(Struct, frozen=True):
     """For the access log. The core only writes to it."""
     keeps_copy: bool = False
     """The `Ringserve-Copy` header."""
-    grant: Grant = Grant()
+    copy: bytes = b""
+    """The transcript in the client's copy of the stream that it resumes, once that is checked."""
 
 
 class KeyState(Enum):
@@ -139,6 +140,8 @@ class Request:
     """Set once the client may have an answer from elsewhere, which this one must equal."""
     token_at: float
     """When it last got a token, or else began to wait for one."""
+    grant: Grant
+    """What its key allowed when that was last read: see `Placer.check_rights`."""
     state: State = State.NEEDS_RING
     began: float = 0
     """When it arrived, on the loader's clock. It is set with the first session."""
@@ -157,7 +160,7 @@ class Request:
     """How many tokens it had when it last lost a session, and how many it has lost with those."""
     id: bytes = field(init=False)
     prompts: dict[int, Prompt] = field(default_factory=dict)
-    """By load id."""
+    """By load id. See `keep_prompt`."""
     has_tokenizer_job: bool = False
     """A `Tokenize` is unanswered. The request may have gone back to its session meanwhile."""
     draft: Draft | None = None
@@ -214,6 +217,10 @@ class Request:
         self.id = request_id(self.nonce, input_hash, born)
         self.prompts.clear()
 
+    def keep_prompt(self, load_id: int, prompt: Prompt) -> None:
+        """It may wait through any number of loads, but only two share new requests at a time."""
+        self.prompts = dict([*self.prompts.items(), (load_id, prompt)][-2:])
+
     def born_at(self, load: Load) -> float:
         """Its birth as a Unix time."""
         return self.born / 1000 if self.born else load.saved_at
@@ -223,7 +230,7 @@ class Request:
 
         Only a head can apply those, and it applies none to a resumed request.
         """
-        self.resumed |= not self.arrival.share.is_limited
+        self.resumed |= not self.grant.share.is_limited
 
     def await_room(self, now: float) -> State:
         """That is no stall, and flex work may do it for any time."""
@@ -244,7 +251,7 @@ class Request:
     def check_choices(self, generation: Generation) -> None:
         """Each choice is a session, and no ring would ever admit more than its limit at once."""
         extras, most = self.arrival.ask.extras, generation.limits.sessions
-        most = min(most, self.arrival.share.sessions or most)
+        most = min(most, self.grant.share.sessions or most)
         if extras.choices > most:
             problem = f"asks for {extras.choices} choices, and a ring runs {most} of yours at once"
             raise invalid("n" if extras.n > 1 else "prompt", problem)
@@ -399,7 +406,7 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
         prompt.options,
         len(draft.tokens),
         draft.text.tail,
-        share=request.arrival.share,
+        share=request.grant.share,
         conversation=request.conversation.key,
         later_turn=request.conversation.earlier_rows > 0,
         resumed=request.resumed,

@@ -8,6 +8,7 @@
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
@@ -268,11 +269,16 @@ class Rings:
         is_live = generation.model in self.names
         return self.of(generation.model) if is_live else list(self.generations.values())
 
-    def model_for(self, asked: str | None, number: int | None = None) -> str:
-        """The model of a request, which may be tied to a generation. Empty if there is none."""
+    def model_for(
+        self, asked: str | None, allows: Callable[[str], bool], number: int | None = None
+    ) -> str:
+        """The model of a request, which may be tied to a generation. Empty if there is none.
+
+        The default is the oldest that its key `allows`.
+        """
         if generation := self.generations.get(number or 0):
             return generation.model
-        return next(iter(self.names), "") if asked is None else asked
+        return next(filter(allows, self.names), "") if asked is None else asked
 
     def limits(self, model: str) -> Limits:
         """The limits for a request that has no generation yet. A canary's are only for its own."""

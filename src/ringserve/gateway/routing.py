@@ -18,6 +18,7 @@ from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.balance import Homes, Pool, best
 from ringserve.gateway.canaries import Canaries
 from ringserve.gateway.draining import Drains, has_lingered
+from ringserve.gateway.grants import Grant
 from ringserve.gateway.requests import Draft, Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.protocol.control import RingState
@@ -43,7 +44,7 @@ class Router:
         self._pools.clear()
 
     def model_of(self, request: Request) -> str:
-        return self._rings.model_for(request.arrival.ask.model, request.fixed)
+        return self._rings.model_for(request.arrival.ask.model, request.grant.allows, request.fixed)
 
     def can_answer(self, model: str) -> bool:
         return model in self._rings.names and bool(self._main_pool(model).rings)
@@ -98,13 +99,15 @@ class Router:
 
         return tuple(view.id for view in leaving if is_needed(view))
 
-    def tokenizer_for(self, model: str | None, number: int | None) -> tuple[Generation, Tokenizer]:
+    def tokenizer_for(
+        self, model: str | None, number: int | None, grant: Grant
+    ) -> tuple[Generation, Tokenizer]:
         """The generation that would answer a new chat, whether or not its rings are up."""
         generations = self._rings.generations
         if number is None:
-            model = self._rings.model_for(model)
+            model = self._rings.model_for(model, grant.allows)
             if self._rings.names and model not in self._rings.names:
-                raise _no_such_model(model, self._rings.names)
+                raise _no_such_model(model, self._rings.names, grant)
             serving = [
                 each
                 for each in self._rings.of(model)
@@ -115,7 +118,7 @@ class Router:
         elif number in generations:
             serving = [generations[number]]
             if not generations[number].is_named(model):
-                raise _no_such_model(model, [generations[number].model])
+                raise _no_such_model(model, [generations[number].model], grant)
         elif self._rings.tombstones.covers_generation(number):
             raise _retired(number)
         else:
@@ -192,7 +195,7 @@ class Router:
         if (is_rejected or generation.ended) and not request.made:
             raise _retired(number)  # Only an answer that is under way here goes on.
         if not generation.is_named(request.arrival.ask.model):
-            raise _no_such_model(request.arrival.ask.model, [generation.load.plan.name])
+            raise _no_such_model(request.arrival.ask.model, [generation.model], request.grant)
         return generation
 
     def _within(self, now: float, request: Request, generation: Generation) -> RingView | None:
@@ -225,7 +228,7 @@ class Router:
             return Pool([], self._random)  # The next assignment may name a successor.
         if not names:
             raise ApiError("no_ring", "no model is loaded", retry_after_s=5)
-        raise _no_such_model(model, names)
+        raise _no_such_model(model, names, request.grant)
 
     def _main_pool(self, model: str) -> Pool:
         def rings() -> list[RingView]:
@@ -261,6 +264,9 @@ def _retired(number: int) -> ApiError:
     return ApiError("generation_retired", f"generation {number} is no longer served")
 
 
-def _no_such_model(model: str | None, names: list[str]) -> ApiError:
-    message = f"the model {model!r} is not served here; ask for {' or '.join(map(repr, names))}"
+def _no_such_model(model: str | None, names: list[str], grant: Grant) -> ApiError:
+    allowed = " or ".join(repr(name) for name in names if grant.allows(name))
+    if not (allowed or model):
+        return ApiError("permission_denied", "this key may use no model that is served here")
+    message = f"the model {model!r} is not served here" + bool(allowed) * f"; ask for {allowed}"
     return ApiError("model_not_found", message, param="model")

@@ -1,7 +1,7 @@
 """The gateway's endpoints. Turns requests into the core's events, and its answers into HTTP.
 
 - A request's key is checked, and its tenant charged, before its body is read, so that neither a
-  stranger nor a flood can fill the gateway's memory.
+  stranger nor a flood can fill the gateway's memory. The key is checked again after each wait.
 - A stream that fails ends in an error event, because a stream that merely ends looks complete.
 - A silent stream gets comments, so that no proxy cuts it in a recovery or a long prefill.
 """
@@ -36,7 +36,7 @@ from ringserve.gateway.arrivals import resuming
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.core import Gateway, stopping
 from ringserve.gateway.explain.entry import MAX_TEXT, Entry
-from ringserve.gateway.grants import Grant
+from ringserve.gateway.grants import Credential, Grant, revoked_key
 from ringserve.gateway.instructions import Announce, Begin, Fail, Placed, Text, Tokenize
 from ringserve.gateway.origins import Origins, is_preflight, preflight_headers
 from ringserve.gateway.parse_pool import ParsePool, timed
@@ -46,7 +46,6 @@ from ringserve.gateway.requests import Arrival
 from ringserve.gateway.tenants import ANYONE, BUDGET_BYTES, REQUEST_BYTES, ApiKeys, Budget
 from ringserve.gateway.web.connection import METRICS_TYPE, Connection, Exchange
 from ringserve.protocol.control import Load
-from ringserve.protocol.sessions import Share
 from ringserve.system import clock
 from ringserve.system.confined import Postponed
 
@@ -136,7 +135,7 @@ class Site:
         self._flex = Budget(int(FLEX_SHARE * BUDGET_BYTES))
         self._flex_bytes: dict[int, int] = {}
         """What each client holds of that."""
-        self.parse_pool = ParsePool(lambda tenant: self._share(tenant).weight)
+        self.parse_pool = ParsePool(self._weight)
         self._memo = Memo()
         self._parsing: dict[Exchange, tuple[Connection, float]] = {}
         """The requests that the pool has and the core has not, and since when."""
@@ -374,7 +373,7 @@ class Site:
             log.info("a request ended with %s", error.code, extra=about)
 
     def _route(self, connection: Connection, exchange: Exchange) -> None:
-        methods = _methods(exchange.target)
+        methods, grant = _methods(exchange.target), self._grant(exchange)
         if is_preflight(exchange.method, exchange.headers):
             connection.respond(204, preflight_headers(methods, exchange.headers), b"")
         elif exchange.method not in methods:
@@ -383,12 +382,12 @@ class Site:
         elif exchange.target in POSTS:
             self._post(connection, exchange)
         elif exchange.target == METRICS:
-            connection.respond(200, METRICS_TYPE, self._metrics(exchange))
+            connection.respond(200, METRICS_TYPE, self._metrics(exchange.tenant, grant))
         elif _is_health(exchange.target) and not self._is_healthy(exchange.target):
             # A balancer's probe is no request, so this counts as no error.
             _send_error(connection, ApiError("no_ring", "no ring can answer now"))
         else:
-            connection.respond(200, *self._page(exchange.target, self._grant(exchange.tenant)))
+            connection.respond(200, *self._page(exchange.target, grant))
 
     def _post(self, connection: Connection, exchange: Exchange) -> None:
         tenant = exchange.tenant
@@ -407,9 +406,9 @@ class Site:
                 tenant, exchange, read, partial(self._convert, connection, exchange)
             )
             return
-        work = partial(
-            _read, next(self._numbers), exchange, self._share(tenant), self._access.labels
-        )
+        client, credential = next(self._numbers), self._credential(exchange)
+        cluster_id = self._core.rings.cluster_id
+        work = partial(_read, client, exchange, credential, self._access.labels, cluster_id)
         if len(exchange.body) > INLINE_BYTES:
             self.parse_pool.add(tenant, exchange, work, partial(self._submit, connection, exchange))
         else:
@@ -434,12 +433,19 @@ class Site:
             self._submit(connection, exchange, result)
             self._spent_s += clock.now() - began
 
-    def _share(self, tenant: str) -> Share:
-        return self._keys.shares.get(tenant, Share()) if self._keys else Share()
+    def _weight(self, tenant: str) -> float:
+        return self._keys.grants.get(tenant, Grant()).share.weight if self._keys else 1
 
-    def _grant(self, tenant: str) -> Grant:
-        """A tenant that has left the file since its request was admitted may use no model."""
-        return self._keys.grants.get(tenant, Grant(models=())) if self._keys else Grant()
+    def _credential(self, exchange: Exchange) -> Credential:
+        """A request has no tenant if its page needs no key."""
+        if self._keys and exchange.tenant:
+            return self._keys.credential(exchange.tenant, _authorization(exchange.headers))
+        return Grant
+
+    def _grant(self, exchange: Exchange) -> Grant:
+        if grant := self._credential(exchange)():
+            return grant
+        raise revoked_key()
 
     def _end_turn(self) -> None:
         self._spent_s = 0
@@ -451,8 +457,9 @@ class Site:
         if exchange not in self._parsing:
             return
         waited_s = clock.now() - self._parsing.pop(exchange)[1]
-        flex = self._grant(tenant).flex or (isinstance(arrival, Arrival) and arrival.ask.flex)
+        flex = isinstance(arrival, Arrival) and arrival.ask.flex
         try:
+            flex |= self._grant(exchange).flex
             if isinstance(arrival, ApiError):
                 raise arrival
             if self._core.left:
@@ -471,10 +478,10 @@ class Site:
         except ApiError as error:
             self._refuse(connection, error.with_traceback(None), tenant, flex=flex)
             return
-        hold, grant = partial(self._hold, exchange, request_bytes), self._grant(tenant)
+        hold = partial(self._hold, exchange, request_bytes)
         client = Reply(connection, arrival, self._bills, hold)
         self._clients[arrival.client] = self.connections[connection] = client
-        self._core.arrived(clock.now(), replace(arrival, waited_s=waited_s, grant=grant))
+        self._core.arrived(clock.now(), replace(arrival, waited_s=waited_s))
         self._act()
 
     def _convert(self, connection: Connection, exchange: Exchange, job: Job | ApiError) -> None:
@@ -499,19 +506,20 @@ class Site:
                 raise job
             self.charge(exchange, exchange.decoded_bytes)
             asked_for = _generation(exchange.headers.get(b"ringserve-generation", b""))
-            generation, tokenizer = self._core.router.tokenizer_for(job.model, asked_for)
-            self._grant(exchange.tenant).check(generation, is_named=asked_for is not None)
+            grant = self._grant(exchange)
+            generation, tokenizer = self._core.router.tokenizer_for(job.model, asked_for, grant)
+            grant.check(generation, is_named=asked_for is not None)
         except ApiError as error:
             done(0, error.with_traceback(None))
             return
         work = partial(job.answer, tokenizer, generation.context_tokens)
         self.parse_pool.add(exchange.tenant, exchange, work, partial(done, generation.number))
 
-    def _metrics(self, exchange: Exchange) -> bytes:
-        keys, tenant = self._keys, exchange.tenant
+    def _metrics(self, tenant: str, grant: Grant) -> bytes:
+        keys = self._keys
         # Loopback earns no more, since a proxy there need not say that it is one.
         only = None if keys is None or tenant in keys.monitors else tenant
-        grant = self._grant(only) if only else None
+        grant = grant if only else Grant()
         held_bytes = self._memory.used + self._strangers.used
         return metrics.render(self._core, len(self.connections), held_bytes, only, grant)
 
@@ -608,7 +616,9 @@ def _methods(path: bytes) -> tuple[bytes, ...]:
     raise ApiError("not_found", f"there is no such endpoint; the gateway serves {served}")
 
 
-def _read(client: int, exchange: Exchange, share: Share, labels: Labels) -> Arrival:
+def _read(
+    client: int, exchange: Exchange, credential: Credential, labels: Labels, cluster_id: str
+) -> Arrival:
     body = exchange.body
     exchange.body = bytearray()
     ask = api_at(exchange.target).parse(body, labels)
@@ -627,12 +637,12 @@ def _read(client: int, exchange: Exchange, share: Share, labels: Labels) -> Arri
         time.time(),
         _idempotency_key(exchange.headers.get(b"idempotency-key", b"")),
         _generation(exchange.headers.get(b"ringserve-generation", b"")),
-        share,
+        credential,
         account=exchange.account,
         keeps_copy=b"ringserve-copy" in exchange.headers,
     )
     event_id = exchange.headers.get(b"last-event-id")
-    return resuming(arrival, event_id) if event_id else arrival
+    return resuming(arrival, event_id, cluster_id) if event_id else arrival
 
 
 def _read_job(exchange: Exchange, labels: Labels) -> Job:

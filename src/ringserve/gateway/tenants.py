@@ -28,7 +28,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.grants import Grant
+from ringserve.gateway.grants import Credential, Grant
 from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.sessions import Share
@@ -45,6 +45,7 @@ GREED = 4
 """A tenant may hold this many times what is free. So one alone leaves a fifth for the others."""
 MAX_NAME_BYTES = 512
 """A stream's bill, with its tenant's name, must fit a slot of `usage.streams`."""
+_DIGESTED = "models", "tokens_per_minute", "canaries", "flex"
 _ADVICE = 'write tenant = "key"'
 
 K = TypeVar("K")
@@ -71,6 +72,11 @@ class Tenant(Struct, frozen=True):
     @property
     def keys(self) -> list[Any]:
         return self.key if isinstance(self.key, list) else [self.key]
+
+    @property
+    def grant(self) -> Grant:
+        share = Share(self.weight, self.sessions or 0, self.cache_rows or 0)
+        return Grant(self.models, self.tokens_per_minute, self.canaries, self.tier == "flex", share)
 
 
 @dataclass(frozen=True)
@@ -109,13 +115,16 @@ class ApiKeys:
         return KeysFile(self._digest, len(self._tenants), self._problem)
 
     def tenant(self, authorization: bytes) -> str:
-        scheme, _, key = authorization.strip().partition(b" ")
-        # Only hashes are compared, so the time taken says nothing about any key.
-        tenant = self._tenants.get(sha256(key.strip()).digest())
-        if tenant is None or scheme.lower() != b"bearer":
+        tenant = self._tenants.get(_hash_in(authorization))
+        if tenant is None:
             problem = "the API key is not valid" if authorization else "an API key is needed"
             raise ApiError("invalid_api_key", f"{problem}; send `Authorization: Bearer KEY`")
         return tenant
+
+    def credential(self, tenant: str, authorization: bytes) -> Credential:
+        """A key that has gone to another tenant counts as revoked."""
+        key = _hash_in(authorization)
+        return lambda: self.grants.get(tenant) if self._tenants.get(key) == tenant else None
 
     def refresh(self) -> None:
         """Call every `files.LOOK_S`. This blocks, and may run beside the other methods."""
@@ -177,18 +186,15 @@ class ApiKeys:
         self._in_force = reading
         entries, tenants = reading.settings, reading.tenants
         self.monitors = {tenant for tenant, entry in entries.items() if entry.monitor}
-        self.shares = {
-            tenant: Share(entry.weight, entry.sessions or 0, entry.cache_rows or 0)
-            for tenant, entry in entries.items()
+        self.grants = {tenant: entry.grant for tenant, entry in entries.items()}
+        self._tenants = tenants  # After the grants, so that no key is accepted without its limits.
+        # The loader compares this digest with those of other releases' gateways.
+        shares = {tenant: grant.share for tenant, grant in self.grants.items()}
+        grants = {
+            tenant: {name: getattr(grant, name) for name in _DIGESTED}
+            for tenant, grant in self.grants.items()
         }
-        self.grants = {
-            tenant: Grant(
-                entry.models, entry.tokens_per_minute, entry.canaries, entry.tier == "flex"
-            )
-            for tenant, entry in entries.items()
-        }
-        self._tenants = tenants  # After the shares, so that no key is accepted without its limits.
-        in_force = sorted(tenants.items()), self.shares, self.grants, self.monitors
+        in_force = sorted(tenants.items()), shares, grants, self.monitors
         self._digest = sha256(msgspec.msgpack.encode(in_force, order="sorted")).digest()
         log.log(logging.INFO if tenants else logging.WARNING, "read %d API keys", len(tenants))
 
@@ -197,6 +203,12 @@ def first_keys(path: Path) -> dict[str, str]:
     """One key for each tenant that has any, for a client to send."""
     entries, _ = _parse_file(path, _read(path)[0])
     return {tenant: entry.keys[0].strip() for tenant, entry in entries.items() if entry.keys}
+
+
+def _hash_in(authorization: bytes) -> bytes:
+    """Only hashes are compared, so the time taken says nothing about any key."""
+    scheme, _, key = authorization.strip().partition(b" ")
+    return sha256(key.strip()).digest() if scheme.lower() == b"bearer" else b""
 
 
 def _steady(in_force: Mapping[K, V], looks: Sequence[Mapping[K, V]]) -> dict[K, V]:

@@ -19,6 +19,7 @@ from ringserve.gateway.api.prompt import Prompt, prepare
 from ringserve.gateway.api.request import parse
 from ringserve.gateway.api.response import Heading, finish_reason
 from ringserve.gateway.api.streams import Position
+from ringserve.gateway.copies import Scope, checked
 from ringserve.gateway.requests import Arrival
 from ringserve.proof.history import Chunk, Exchange, Outcome
 from ringserve.proof.oracle import Body
@@ -122,7 +123,9 @@ class Gateway(Process):
         sent_at = EPOCH_S + self.world.now
         arrival = Arrival(client, call.tenant, ask, sent_at, call.key, keeps_copy=True)
         if call.earlier and (position := call.earlier.position):
-            arrival = replace(arrival, key=str(position.completion), position=position)
+            name = position.completion
+            copy = checked(Scope("", call.tenant, name.request, name.load_id), call.copy)
+            arrival = replace(arrival, key=str(name), position=position, copy=copy)
 
         def arrive() -> None:
             if hang_up_s is not None:
