@@ -17,7 +17,8 @@ from ringserve.loader.journal.state import State
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Load
 from ringserve.protocol.link import MAX_MESSAGE_BYTES
-from ringserve.protocol.plan.parse import MAX_STAGES
+from ringserve.protocol.operator import Unload, Unloaded
+from ringserve.protocol.plan.parse import MAX_STAGES, parse_plan
 from ringserve.protocol.plan.schema import Plan, Ring, Stage
 from ringserve.system.errors import RingserveError
 from tests.loader.world import PIN, World, plan
@@ -84,3 +85,25 @@ def test_an_idle_loader_costs_little_more_for_each_model_when_it_has_many():
         return calls(world.run, 0.5) / count
 
     assert cost(32) < 1.4 * cost(8)
+
+
+def test_rings_that_wait_for_their_hosts_cost_no_more_each_in_a_larger_plan():
+    def cost(count):
+        def work():
+            for model in "bc":
+                world.save(plan(model, {f"r{n}": f"x{n}" for n in range(count)}), force=True)
+            world.restart()
+            assert isinstance(world.ask(Unload(3)), Unloaded)
+
+        world = World("h1")
+        world.load(plan("a", {"east": "h1"}))
+        return calls(work) / count
+
+    assert cost(256) < 1.1 * cost(64)
+
+
+def test_a_plan_with_more_rings_than_the_loader_can_review_is_refused():
+    rings = [{"name": f"r{n}", "stages": [{"host": f"h{n}", "layers": "0-1"}]} for n in range(1025)]
+    assert len(parse_plan({"name": "m", "model": "/m", "rings": rings[1:]}).rings) == 1024
+    with pytest.raises(RingserveError, match="at most 1,024 rings"):
+        parse_plan({"name": "m", "model": "/m", "rings": rings})

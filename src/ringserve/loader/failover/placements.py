@@ -32,10 +32,10 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
     planned = {host for ring in plan.rings for host in ring.hosts}
     notes = {}
     rings = []
+    latest = {each.name: each for each in review.state.rings(lineage)}
     for ring in plan.rings:
-        namesakes = [each for each in review.state.rings(lineage) if each.name == ring.name]
         # A host that only an earlier generation has left is no lost one.
-        in_use = namesakes[-1].hosts if namesakes and namesakes[-1].served else ()
+        in_use = now.hosts if (now := latest.get(ring.name)) and now.served else ()
         claimed = {replaced.get(host) for host in ring.hosts if host not in in_use}
         unclaimed = [h for h in in_use + ring.standby if h in ring.standby and h not in claimed]
         substitutions: dict[str, str] = {}

@@ -135,7 +135,7 @@ class LoadChecks:
         if not self._fetched:
             return False
         leftovers, generation = self.state.leftovers, self.live.generation
-        former = (r for r in self.live.rings.values() if r.name == ring.name and r is not ring)
+        former = (each for each in self._namesakes[ring.name] if each is not ring)
         crowded = [host for each in former for host in each.hosts if host in self.fleet.agents]
         crowded = [host for host in crowded if generation in leftovers.get(host, ())]
         if self.swaps:
@@ -152,10 +152,17 @@ class LoadChecks:
             return not self._can_wait(ring) or self._staged(ring)
         return False
 
+    @cached_property
+    def _namesakes(self) -> dict[str, list[LiveRing]]:
+        found: dict[str, list[LiveRing]] = {}
+        for ring in self.live.rings.values():
+            found.setdefault(ring.name, []).append(ring)
+        return found
+
     def _can_wait(self, ring: LiveRing) -> bool:
         """Whether the ring can wait for staging at no cost, since its predecessor serves."""
         broken = self._undisturbed
-        return not broken.get(ring.name, all(broken.values()))
+        return not (broken[ring.name] if ring.name in broken else all(broken.values()))
 
     @cached_property
     def _undisturbed(self) -> dict[str, bool]:

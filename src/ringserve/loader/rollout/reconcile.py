@@ -252,7 +252,7 @@ class _Rollout:
         if self.held or (self.old and not self.target.swaps):
             turns = max(0, self.width - sum(map(self._has_a_turn, self.own)))
             free = [ring for ring in waiting if ring.drained and not self.held]
-            waiting = free + [ring for ring in waiting if ring not in free][:turns]
+            waiting = free + [ring for ring in waiting if self.held or not ring.drained][:turns]
         return [ring for ring in waiting if self.checks.cleared(ring)]
 
     def _has_a_turn(self, ring: Seen) -> bool:

@@ -23,6 +23,8 @@ from ringserve.rows import BLOCK_ROWS, MAX_SESSIONS
 
 PLAN_VERSION = 1
 MAX_STAGES = 16_384
+MAX_RINGS = 1024
+"""Each review of the loader looks at every ring, and must leave time for its links."""
 MAX_STANDBYS = 16
 DAY_S = 86_400
 REQUIRED = ("name", "model", "rings")
@@ -154,6 +156,8 @@ def _rings(value: object) -> tuple[Ring, ...]:
         stages += len(ring.stages)
         if stages > MAX_STAGES:
             raise PlanError(f"ring {ring.name}: a plan may have at most {MAX_STAGES:,} stages")
+        if number > MAX_RINGS:
+            raise PlanError(f"ring {ring.name}: a plan may have at most {MAX_RINGS:,} rings")
         rings[ring.name] = ring
     return tuple(rings.values())
 
