@@ -223,6 +223,17 @@ def test_a_report_may_lack_rows_only_if_it_says_so_and_no_disk_in_reach_has_them
     assert rules(honest | wipes | {"usage": report(52, new=(8, 0))}) == {(5, "rows missing")}
 
 
+def test_a_lost_ring_excuses_no_request_that_began_later_or_was_collected_before(honest):
+    def missing(wiped_at, **more):
+        wipes = {host: Fault(wiped_at, 40, "wipe", "agent", host) for host in ("h1", "h2")}
+        lacking = {"usage": report(52, new=(0, 0), complete=False)}
+        return (5, "rows missing") in rules(honest | wipes | lacking | more)
+
+    assert not missing(14.5) and not missing(30)
+    assert missing(13.5), "another ring must have answered it"
+    assert missing(30, earlier=report(20))
+
+
 def test_the_disks_in_reach_are_those_of_a_ring_s_hosts_after_its_moves(honest):
     def missing(*lists, wiped="h2"):
         events = honest | dict(enumerate(lists)) | {"wipe": Fault(20, 21, "wipe", "agent", wiped)}

@@ -19,14 +19,27 @@ def _moment(text):
     return text if isinstance(text, int | float) else datetime.fromisoformat(text).timestamp()
 
 
-def gaps_over(r, calls):
-    """Whose gaps may hide a part of these sendings of one request."""
+def gaps_over(r, calls, report=None):
+    """Whose gaps may hide a part of these sendings of one request. By default, at the end."""
     return {
         " ".join(gap["cause"].split()[:2])
-        for gap in r.gaps
+        for gap in (report["gap_details"] if report else r.gaps)
         for call in calls
         if _moment(gap["since"] or 0) <= call["end"] and call["sent"] <= _moment(gap["until"])
     }
+
+
+def _lost_nodes(r):
+    lost = {event["node"] for event in r.noted("lost disk")}
+    return lost | {name for f in r.faults if f["how"] in ("power", "full") for name in f["nodes"]}
+
+
+def _hosts_seen(r):
+    """By generation, the hosts on which its stages' processes were seen."""
+    seen = defaultdict(set)
+    for generation, _, _, host, *_ in (s for event in r.noted("stages") for s in event["stages"]):
+        seen[int(generation)].add(host)
+    return seen
 
 
 def gaps(r):
@@ -34,8 +47,7 @@ def gaps(r):
     report = r.last("usage", "--by", "request")
     r.require(report["complete"], "5: a gap stays", report["gaps"])
     r.gaps = report["gap_details"]
-    lost = {event["node"] for event in r.noted("lost disk")}
-    lost |= {name for f in r.faults if f["how"] in ("power", "full") for name in f["nodes"]}
+    lost = _lost_nodes(r)
     for gap in r.gaps:
         node = re.match(r"(?:host|gateway) (\S+) .*lost power or its disk", gap["cause"])
         is_due = (
@@ -54,7 +66,9 @@ def _bill(r, line, own):
     choices, lost = len(call["reference"]["texts"]), gaps_over(r, own)
     # Only a gateway knows what it sent. Rows are known to each host that they passed.
     may_lack_tokens = any(not each.startswith("host") for each in lost)
-    hosts = r.hosts[call["generation"]]
+    seen = r.hosts_seen[call["generation"]]
+    listed = r.hosts[call["generation"]]
+    hosts = listed or {f"host {name}" for name in seen}
     may_lack_rows = "the store" in lost or (lost and len(lost & hosts) >= min(2, len(hosts)))
     got = max(sum(text.count(" ") for text in each["texts"].values()) for each in own)
     got *= body["model"] != "experts" and not body.get("echo") and not may_lack_tokens
@@ -63,7 +77,7 @@ def _bill(r, line, own):
     if line["prompt_tokens"] or not may_lack_tokens:
         owner = line["tenant"], line["model"]
         # Only the store and a generation's hosts know its model's name.
-        is_unnamed = "the store" in lost and not hosts
+        is_unnamed = "the store" in lost and not listed and seen <= r.lost_nodes
         models = {body["model"], *[f"#{call['generation']}"] * is_unnamed}
         r.check(owner[0] == call["tenant"] and owner[1] in models, "5: another's bill", call, line)
     ahead = body["max_tokens"] * choices if body["stop"] else count
@@ -117,7 +131,7 @@ def _stages(r, report, least, first):
 def requests(r):
     lines, sends, least, first = _lines(r), defaultdict(list), Counter(), Counter()
     stages = r.last("usage", "--by", "stage")
-    r.hosts = defaultdict(set)
+    r.hosts, r.hosts_seen, r.lost_nodes = defaultdict(set), _hosts_seen(r), _lost_nodes(r)
     for stage in stages["stages"]:
         r.hosts[stage["generation"]].add(f"host {stage['host']}")
     for call in r.answered:
@@ -127,6 +141,7 @@ def requests(r):
         least[name[0]] += rows
     for name, line in lines.items():
         first[name[0]] += line["rows"]
+        r.require(0 <= line["cached_tokens"] <= line["prompt_tokens"], "5: too much cached", line)
     _stages(r, stages, least, first)
     for sample in r.did("sample"):
         for name in [name for name in lines if name[1] == sample["words"][2]]:
@@ -169,7 +184,7 @@ def totals(r):
 def exports(r):
     """One may change only with the loss of every copy, and must then list that."""
     final = {}
-    for command in r.did("export", "extra export"):
+    for command in r.did("export", "extra export", "random export"):
         words, result = tuple(command["words"]), command["result"]
         if first := final.get(words):
             r.counts["exports that were made again"] += 1
@@ -178,3 +193,23 @@ def exports(r):
             r.require(same, "5: a closed period changed", first["at"], words)
         elif result["complete"]:
             final[words] = command
+
+
+def periods(r):
+    """A complete one has all of each answer that began and ended in it, outside its gaps."""
+    sendings = Counter(call["id"] for call in r.answered)
+    plain = [c for c in r.answered if c["done"] and sendings[c["id"]] == len(c["legs"]) == 1]
+    plain = [c for c in plain if not c["key"] and c["legs"][0]["gateway"] != "stock"]
+    for report in (command["result"] for command in r.did("random export")):
+        if not (report["complete"] and "requests" in report):
+            continue
+        lines = {line["id"].partition("x")[0]: line for line in report["requests"]}
+        for call in plain:
+            is_inside = report["since"] + 1 < call["sent"] and call["end"] < report["until"] - 1
+            if is_inside and not gaps_over(r, [call], report):
+                r.counts["bills that were checked in a period"] += 1
+                line = lines.get(call["id"].partition("x")[0], defaultdict(int))
+                prompt, count, *_ = call["reference"]["usage"][0]
+                rows = prompt - line["cached_tokens"] + count - len(call["reference"]["texts"])
+                is_whole = (line["prompt_tokens"], line["completion_tokens"]) == (prompt, count)
+                r.check(is_whole and line["rows"] >= rows, "5: a period lacks", call, line)

@@ -108,6 +108,11 @@ def calm_call(v):
     return call(v, stream=True)
 
 
+def empty_periods(v):
+    for command in v.did("random export"):
+        command["result"].get("requests", []).clear()
+
+
 def export_again(v):
     export = [c for c in v.did("export") if c["result"]["complete"]][-1]
     export["result"]["lines"].append(bill(v))
@@ -155,6 +160,8 @@ LIES = {
     "5: a gap with no loss": add_gap,
     "5: a total differs": lambda v: add(bill(v), "cached_tokens", 1),
     "5: a closed period changed": export_again,
+    "5: a period lacks": empty_periods,
+    "5: too much cached": lambda v: bill(v).update(cached_tokens=bill(v)["prompt_tokens"] + 1),
     "5: no cached count": omit_count,
     "5: bill": lambda v: add(bill(v), "completion_tokens", 1),
     "5: a wrong bill": lambda v: add(bill(v), "prompt_tokens", 1),

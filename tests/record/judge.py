@@ -14,7 +14,7 @@ CHECKS = [
     *(answers.answers, answers.generations, answers.endings),
     *(loads.commands, loads.numbers, loads.unloads, loads.saved_loads, loads.problems, loads.nodes),
     *(loads.placement, loads.stale_stages, loads.memory, loads.drains, loads.coverage),
-    *(bills.gaps, bills.requests, bills.strangers, bills.totals, bills.exports),
+    *(bills.gaps, bills.requests, bills.strangers, bills.totals, bills.exports, bills.periods),
 ]
 
 

@@ -165,9 +165,9 @@ def accept_gaps(cluster, report, *causes):
             cluster.run("usage", "--accept", gap["id"], "--reason", "it is gone", kind="accept")
 
 
-def export(cluster, stop, every_s):
-    """Consecutive periods, each closed as soon as it is complete."""
-    since = int(time.time()) - 3600
+def export(cluster, stop, every_s, seed):
+    """Consecutive periods, each closed as soon as it is complete, and random ones between them."""
+    since, rng = int(time.time()) - 3600, random.Random(seed)
     while True:
         last, end = stop.wait(every_s), int(time.time()) - 2
         words = ["usage", "--by", "tenant,model,generation", "--since", since]
@@ -175,6 +175,9 @@ def export(cluster, stop, every_s):
             return cluster.run(*words, kind="rest")
         if (report := cluster.run(*words, "--until", end, kind="export")).get("complete"):
             since = end
+        by = rng.choice(["request", "request", "request", "stage", "day,tier"])
+        period = "--since", end - rng.choice([2, 10, 60]), "--until", end + rng.random()
+        cluster.run("usage", "--by", by, *period, kind="random export")
         accept_gaps(cluster, report, "lost power")
         cluster.run("status")
 

@@ -222,7 +222,7 @@ class Run:
         for name, mix in self.mixes:
             self._call(name, mix)
         with ThreadPoolExecutor(12) as pool:
-            watchers = [pool.submit(export, cluster, stop, 10)]
+            watchers = [pool.submit(export, cluster, stop, 10, self.args.seed)]
             watchers += [] if self.args.up else [pool.submit(watch, cluster, stop)]
             try:
                 time.sleep(25 if self.first in (*FEATURES, *BRIEF) else 3)

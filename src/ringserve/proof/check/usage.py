@@ -104,16 +104,21 @@ def _on_some_disk(
     """The requests whose rows even a report that may lack some must have.
 
     Every host of a ring records a delivered token's rows, so only the loss of all their disks, or
-    of the ledger's, can lose them.
+    of the ledger's, can lose them. A disk counts only if it was lost after the request began, and
+    before a complete report had collected its rows. A client cannot tell which ring it was on.
     """
     load = facts.first_load.get(generation)
     losses = [fault for fault in facts.faults if fault.kind in DISK_LOSSES]
     listed = list(_listed_hosts(facts, generation, load.rings if load else ()))
+    skew_s = facts.slack.skew_s
+    collections = [each for each in facts.all(UsageReport) if each.complete]
 
     def kept(share: _Share) -> bool:
         start = share.request[0].at
         end = share.request[-1].ended_at
-        lost = {f.name for f in losses if f.at < end + REPORTED_S and f.ended_at > start}
+        later = (each.ended_at + skew_s for each in collections if each.at > end + skew_s)
+        safe_at = min([end + REPORTED_S, *later])
+        lost = {fault.name for fault in losses if start - skew_s < fault.at < safe_at}
         rings = [set(ring.hosts) for ring in load.rings] if load else []
         rings += [hosts for since, until, hosts in listed if since <= end and start < until]
         everywhere = any(lost >= hosts for hosts in rings)
