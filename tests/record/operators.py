@@ -177,7 +177,7 @@ def export(cluster, stop, every_s, seed):
             since = end
         by = rng.choice(["request", "request", "request", "stage", "day,tier"])
         period = "--since", end - rng.choice([2, 10, 60]), "--until", end + rng.random()
-        cluster.run("usage", "--by", by, *period, kind="random export")
+        cluster.run("usage", *period, "--by", by, kind="random export")
         accept_gaps(cluster, report, "lost power")
         cluster.run("status")
 

@@ -6,6 +6,7 @@ import io
 import pytest
 from msgspec.structs import replace
 
+from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from tests.usage.bills import ask
 from tests.usage.books import NOW, ended
@@ -109,3 +110,18 @@ def test_a_generation_that_a_host_has_had_keeps_its_name(books):
     books.generations[1] = "other", books.now
     books.checkpoint(1)
     assert [line["model"] for line in books.ask("model")[0]] == ["m"]
+
+
+def test_a_gateway_s_log_names_the_model_once_the_store_and_every_host_s_disk_are_lost(cluster):
+    cluster.up(cluster.plan(ring("east", "h1", 12)))
+    got = ask(cluster, 1)
+    cluster.run("unload", 1)
+    assert cluster.json("usage")["complete"]
+    cluster.wipe("h1")
+    cluster.lose_log()
+    cluster.restart("h1")
+    cluster.recover()
+    (line,) = wait_for(
+        lambda: cluster.json("usage", "--by", "model")["models"], "the gateway's log"
+    )
+    assert (line["model"], line["completion_tokens"]) == ("m", got["completion_tokens"])

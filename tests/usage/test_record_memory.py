@@ -3,11 +3,12 @@
 import os
 import shutil
 import threading
+from functools import partial
 
 import msgspec
 import pytest
 
-from ringserve.usage import log, record, roster
+from ringserve.usage import log, record, roster, unlogged
 from ringserve.usage.record import Label, Record
 from tests.usage.model import batch, ring_id
 from tests.usage.world import full, new_stage, run_stage, until
@@ -77,6 +78,32 @@ def test_the_next_agent_counts_every_row_or_names_a_gap(tell, memory, lost):
             await until(lambda: not list(memory.glob(f"{path.stem}*")))
         assert rows == {"everything": 0, "one record": 3}.get(lost, 8)
         assert gaps == "" if lost == "nothing" else "h6 lost" in gaps
+
+    tell(scene)
+
+
+@pytest.mark.parametrize("copy", ["whole", "torn", "older than the log"])
+def test_a_running_session_s_rows_outlive_an_agent_and_its_memory(tell, tmp_path, memory, copy):
+    async def scene(world):
+        async with world.loader():
+            async with world.agent() as reporter:
+                await until(reporter._now)
+                async with reporter._in_round:
+                    _, stage = new_stage(reporter)
+                    stage.add(batch((1, 0, 0, 5), (2, 1, 0, 900), began=reporter._now() + 30))
+                    await reporter._writer.call(partial(reporter._scribe.checkpoint, 0, 0, []))
+                    (path,) = tmp_path.glob(f"h6/usage/log/*/{unlogged.NAME}")
+                    saved = path.read_bytes()
+                    stage.add(batch((1, 0, 5, 7)))
+                if copy == "older than the log":
+                    await world.usage()
+                await reporter._in_round.acquire()
+            path.write_bytes(saved[:-1] if copy == "torn" else saved)
+            delete(memory)
+            async with world.agent():
+                rows, gaps = await world.usage()
+                await until(lambda: not list(tmp_path.glob(f"h6/usage/log/*/{unlogged.NAME}")))
+        assert rows == {"whole": 905, "torn": 0}.get(copy, 907) and "h6 lost" in gaps
 
     tell(scene)
 

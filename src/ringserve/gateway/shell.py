@@ -350,6 +350,7 @@ class Shell:
         if isinstance(message, Current):
             self._settings.state.keep_mark(message.mark)
         elif isinstance(message, Assignment):
+            self._reporter.assigned(message)
             self._assigned.set()
         self._core.from_loader(clock.now(), message)
         self._settings.state.keep(self._core.rings.known)

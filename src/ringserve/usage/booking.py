@@ -235,8 +235,8 @@ class Booking:
 
     def _within_role(self, arrival: Arrival, entry: Entry) -> Entry:
         """Drop what the sender's role cannot know: only a host runs rows."""
-        if arrival.role != "agent" and (entry.parts or entry.rings or entry.models):
-            entry = replace(entry, parts=(), rings=(), models=())
+        if arrival.role != "agent" and (entry.parts or entry.rings):
+            entry = replace(entry, parts=(), rings=())
         if not (entry.left_by or entry.closed):
             return entry
         known = read_accounts(self._db, {entry.left_by, *(each.run for each in entry.closed)})

@@ -35,6 +35,7 @@ from ringserve.protocol.usage import Closed, Entry, Report
 from ringserve.rows import tenant_id
 from ringserve.system import in_place
 from ringserve.system.errors import RingserveError
+from ringserve.usage import unlogged
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 DAY_S = 86_400
@@ -136,8 +137,9 @@ class Log:
             serial += max((int(path.name[:10]) for path in _runs_in(folder)), default=0)
             self._identify()
         self._segment_bytes = min(disk.segment_bytes, int(self._kept_bytes // 8) + 1)
-        self._own = folder / f"{serial:010d}-{run}.{self._page_cache}{self._anchor}{WITH_ROSTER}"
-        self._unsynced += self._own, folder, folder.parent, folder.parent.parent
+        suffix = f"{self._page_cache}{self._anchor}{WITH_ROSTER}"
+        self.own_folder = folder / f"{serial:010d}-{run}.{suffix}"
+        self._unsynced += self.own_folder, folder, folder.parent, folder.parent.parent
         self.look_back()
         self._begin_segment()
 
@@ -155,7 +157,7 @@ class Log:
         """Take over the other runs' logs. Call it again and again, since that may have to wait."""
         with self.trying("inherit"):
             if self._unread is None:
-                others = [path for path in _runs_in(self._folder) if path != self._own]
+                others = [path for path in _runs_in(self._folder) if path != self.own_folder]
                 if any(_is_alive(path) for path in others if path.suffix):
                     return  # Its records cannot be told from theirs, and it reports their logs.
                 self._identify()
@@ -204,7 +206,7 @@ class Log:
         """Tell the next run whether to expect a file of streams, and whether that lacks any."""
         with self.trying("streams"):
             if in_use != self._has_streams:
-                marker = self._own / "streams"
+                marker = self.own_folder / "streams"
                 marker.touch() if in_use else marker.unlink()
                 self._has_streams = in_use
             if error:
@@ -221,7 +223,7 @@ class Log:
                 for segment in self._segments:
                     if segment.path.parent == path:
                         segment.path = closed / segment.path.name
-                for marker in "intact", "streams":
+                for marker in "intact", "streams", unlogged.NAME:
                     (closed / marker).unlink(missing_ok=True)
         self.unclosed.clear()
 
@@ -240,7 +242,7 @@ class Log:
         is_intact = self._file is not None and not is_at_risk
         if is_intact != self._is_marked_intact:
             with suppress(OSError):
-                marker = self._own / "intact"
+                marker = self.own_folder / "intact"
                 marker.touch() if is_intact else marker.unlink(missing_ok=True)
                 self._is_marked_intact = is_intact
 
@@ -312,7 +314,7 @@ class Log:
         if self.ends:  # A node may be restarted more often than it begins a segment.
             self._trim(booked, now)
         with self.trying("room"):
-            if shutil.disk_usage(self._own.parent).free < self._segment_bytes // 4:
+            if shutil.disk_usage(self.own_folder.parent).free < self._segment_bytes // 4:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         if self._file is not None and (last := self._segments[-1]).end >= self.synced:
             is_young = time.time() < self._opened_at + DAY_S
@@ -324,11 +326,11 @@ class Log:
     def _begin_segment(self) -> bool:
         """Start a segment with the unsynced entries. On a full disk the present one goes on."""
         start = self.synced
-        path = self._own / f"{start:020d}.segment"
+        path = self.own_folder / f"{start:020d}.segment"
         previous = self._file
         with self.trying("write" if previous is None else "reserve"):
-            self._own.mkdir(0o700, parents=True, exist_ok=True)
-            self._lock = self._lock or _lock(self._own)
+            self.own_folder.mkdir(0o700, parents=True, exist_ok=True)
+            self._lock = self._lock or _lock(self.own_folder)
             file = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
             try:
                 _write_all(file, self._held, 0)
@@ -339,7 +341,7 @@ class Log:
                 path.unlink()
                 raise
             self._file, self._reserved, self._opened_at = file, 0, time.time()
-            self._unsynced.append(self._own)
+            self._unsynced.append(self.own_folder)
             self._segments.append(_Segment(self._run, start, self.end, path, self._opened_at))
             if previous is not None:
                 old = self._segments[-2]

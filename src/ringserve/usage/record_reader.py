@@ -92,7 +92,16 @@ class RecordReader:
         slots = np.flatnonzero(owed) + window
         if not len(slots) and not newly_dropped:
             return None
-        entries = mapping.entries.take(slots)
+        return Ranges(self, self._parts(slots, marks, newly_dropped), slots, marks, dropped)
+
+    def owed(self, window: int) -> tuple[Part, ...]:
+        """All of a window's ranges that are not confirmed. This is no look, as `unlogged` is."""
+        marks = self.mapping.marks[window : window + WINDOW].copy()
+        owed = np.flatnonzero(marks != self.mapping.confirmed[window : window + WINDOW])
+        return self._parts(owed + window, marks[owed], False) if len(owed) else ()
+
+    def _parts(self, slots: npt.NDArray[np.intp], marks: Marks, dropped: bool) -> tuple[Part, ...]:
+        entries = self.mapping.entries.take(slots)
         ranges = np.empty(len(slots), RANGE)
         ranges["request"] = entries["request"].view("V16")[:, 0]
         for field in ("session", "tenant", "began", "start"):
@@ -100,17 +109,16 @@ class RecordReader:
         ranges["end"] = marks & END_BITS
         label = self.label
         placements = entries["placement"]
-        parts = tuple(
+        return tuple(
             Part(
                 replace(label.ring, placement=placement),
                 label.layer,
                 ranges[placements == placement].tobytes(),
-                newly_dropped,
+                dropped,
                 label.version > 1,
             )
             for placement in sorted(set(placements.tolist())) or [0]
         )
-        return Ranges(self, parts, slots, marks, dropped)
 
     def confirm(self, taken: Ranges) -> None:
         for slot, mark in zip(taken.slots.tolist(), taken.marks.tolist(), strict=True):

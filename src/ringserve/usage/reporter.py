@@ -104,7 +104,7 @@ class Reporter:
         self._writer.begin(partial(self._scribe.serves, run, name, since))
 
     def assigned(self, assignment: Assignment) -> None:
-        """Take an agent's assignment, before any row of it runs."""
+        """Take a node's assignment, before any row or token of it."""
         self._writer.begin(partial(self._scribe.assigned, assignment))
 
     def new_record(self, ring_id: RingId, ring: Ring, index: int) -> RecordReader:

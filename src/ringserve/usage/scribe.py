@@ -34,7 +34,7 @@ from ringserve.protocol.usage import (
     Rings,
     Trouble,
 )
-from ringserve.usage import earlier_records, roster, streams
+from ringserve.usage import earlier_records, roster, streams, unlogged
 from ringserve.usage.log import HARMLESS, REPORT_BYTES, WITH_ROSTER, Disk, Log
 from ringserve.usage.record_reader import Ranges, RecordReader
 
@@ -65,6 +65,7 @@ class Scribe:
         self._run = run
         self._folder = state_dir / "usage"
         self.log = Log(self._folder / "log", name, run, disk)
+        self._copy = unlogged.Copy(self.log.own_folder)
         self._memory = disk.memory
         self.roster = roster.Roster(disk.memory, run) if role == "agent" else None
         self._records: dict[Path, RecordReader] = {}
@@ -108,6 +109,7 @@ class Scribe:
             self._inherited = self._find_records()
         self._untaken += (partial(self._take_record, path) for path in sorted(self._inherited))
         self._untaken += (partial(self._take_streams, *each) for each in unclosed.items())
+        self._untaken += (partial(self._take_copy, *each) for each in unclosed.items())
         self._has_inherited = True
 
     def _find_records(self) -> set[Path]:
@@ -138,6 +140,10 @@ class Scribe:
             self._note_loss()
             roster.strike(path)
             self._inherited.discard(path)
+
+    def _take_copy(self, folder: Path, closed: Closed) -> None:
+        for parts in unlogged.left_in(folder):
+            self._append(Entry(0, parts=parts, left_by=closed.run))
 
     def _note_loss(self, run: int | None = None) -> None:
         """Close this dead run, or all of them, with a gap."""
@@ -180,7 +186,7 @@ class Scribe:
         self._append(Entry(0, gateways=((run, name, since),)))
 
     def assigned(self, assignment: Assignment) -> None:
-        """Describe each placement that may have rows here, for the ledger to name their hosts."""
+        """Describe each placement that may have rows, for the ledger to name hosts and models."""
         rings = {}
         for each in assignment.loads:
             self._models[each.load.generation] = each.load.plan.name
@@ -278,6 +284,8 @@ class Scribe:
                 if taken := reader.unlogged(window, began_before):
                     self._append(Entry(now, parts=taken.parts, left_by=left_by))
                     self._unconfirmed.append(taken)
+        owed = (reader.owed(window) for reader, own in windows.items() for window in own)
+        self._copy.write([] if last and not self._open else [*filter(None, owed)])
         self.deliver(now, [each for each in running if each.began < before])
         closed = []
         if self._inherited <= {reader.path for reader in self._ended} and not self._untaken:
