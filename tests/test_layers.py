@@ -35,7 +35,7 @@ SHELLS = {
     "log": "checking copy holder lone messages postgres reader reserve restore store writer",
     "log/etcd": "agreement client folders follower member peers requests store wal",
     "idempotency": "follower service table",
-    "loader": "ledger_view shell",
+    "loader": "ledger_view probe shell",
     "loader/failover": "",
     "loader/journal": "backup commits handover head_memo replay stored survivor",
     "loader/rollout": "",

@@ -1,11 +1,13 @@
 import asyncio
-from contextlib import closing
+from contextlib import closing, suppress
+from itertools import product
 
 from ringserve.loader.instructions import Commit
 from ringserve.loader.journal import records, stored
 from ringserve.loader.journal.commits import ToLog
 from ringserve.log.restore import BACKUP
 from ringserve.protocol.operator import Event
+from ringserve.system.errors import RingserveError
 from ringserve.system.worker import Worker
 from tests.log.stores import one_disk
 
@@ -39,3 +41,12 @@ def test_a_backup_is_halted_only_once_though_no_node_confirms_the_halt(tmp_path)
 
     with closing(Worker(lambda: None)) as files:
         asyncio.run(scene(files))
+
+
+def test_no_flipped_bit_unloads_another_generation(tmp_path):
+    stored.write_pending(tmp_path, [UNLOAD])
+    sound = (path := tmp_path / stored.PENDING).read_bytes()
+    for at, bit in product(range(len(sound)), range(8)):
+        path.write_bytes(sound[:at] + bytes([sound[at] ^ 1 << bit]) + sound[at + 1 :])
+        with suppress(RingserveError):
+            assert stored.read_pending(tmp_path) == [UNLOAD]

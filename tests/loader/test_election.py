@@ -1,7 +1,13 @@
 """When a standby claims the lead, and when a leader offers it."""
 
-from ringserve.loader.election import ALONE_S, Isolation
-from ringserve.log.election import AFTER_OUTAGE_S, TAKEOVER_S, Lead, Standby
+import math
+from random import Random
+
+import pytest
+
+from ringserve.loader.election import ALONE_S, DOWN_S, Isolation, Outage, Sickness
+from ringserve.loader.probe import PROBE_S
+from ringserve.log.election import AFTER_OUTAGE_S, POLL_S, TAKEOVER_S, Lead, Standby
 
 
 def after_an_outage(seconds):
@@ -63,3 +69,63 @@ def test_a_leader_that_is_still_cut_off_offers_the_lead_again_after_another_has_
     # The other loader leads for an hour, and is then restarted.
     isolation.offers(3600, alone=True)
     assert isolation.offers(3600 + ALONE_S, alone=True)
+
+
+def leaders(faults, seconds, seed):
+    """Who leads at each poll, as in the shell. `faults` gives a loader's sync time, or None."""
+    chance, lead, leader, led = Random(seed), Lead(1, 0, "a"), "a", []
+    loaders = {name: (Sickness(), Standby()) for name in faults}
+    probe_at = dict.fromkeys(faults, 0)
+    for now in (step * POLL_S for step in range(round(seconds / POLL_S))):
+        for name in chance.sample(list(loaders), len(loaders)):
+            sickness, standby = loaders[name]
+            sync_s = faults[name](now)
+            if sickness.probing_since is None and now >= probe_at[name]:
+                sickness.probing_since = now
+            if sickness.probing_since is not None and now >= sickness.probing_since + (sync_s or 0):
+                sickness.probing_since, probe_at[name] = None, now + PROBE_S
+                if sync_s is None:
+                    sickness.failed(now, "full")
+            standby.defer_s = sickness.defer_s(now)
+            if name == leader:
+                lead = Lead(lead.term, lead.beat + 1, "" if sickness.why(now) else name)
+            elif standby.should_claim(now, lead):
+                loaders[leader][0].deposed(now)
+                lead, leader = Lead(lead.term + 1, 0, name), name
+        led.append(leader)
+    return led
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("sick_s", [None, math.inf], ids=["failing", "frozen"])
+@pytest.mark.parametrize("sick", ["a", "ab"])
+def test_a_sound_loader_soon_has_the_lead_for_good(sick, sick_s, seed):
+    def disk(name):
+        return lambda now: sick_s if name in sick and now > 10 else 0
+
+    led = leaders({name: disk(name) for name in "abc"}, 300, seed)
+    assert len(late := set(led[round(20 / POLL_S) :])) == 1 and not late & set(sick)
+
+
+@pytest.mark.parametrize("sync_s", [1, 6, 25])
+def test_slow_loaders_stop_passing_the_lead_round(sync_s):
+    faults = {"a": lambda now: sync_s, "b": lambda now: 1.1 * sync_s, "c": lambda now: 1.3 * sync_s}
+    assert len(set(leaders(faults, 3000, 0)[round(1000 / POLL_S) :])) == 1
+
+
+def test_a_sick_loader_takes_a_lead_that_nobody_else_does():
+    standby = Standby()
+    standby.defer_s = 1000
+    assert not standby.should_claim(0, Lead(1, 9, ""))
+    assert standby.should_claim(2 * TAKEOVER_S, Lead(1, 9, ""))
+
+
+def test_an_outage_lasts_while_only_commits_fail_and_ends_once_the_store_stays_well():
+    outage = Outage()
+    for now in range(10):
+        outage.failed(now, "full")
+        outage.went_well(now + 0.5)
+    assert outage.is_on(10) and not outage.is_on(10 + DOWN_S)
+    outage.failed(20, "once")
+    outage.went_well(22)
+    assert not outage.is_on(20 + DOWN_S)

@@ -116,6 +116,22 @@ def test_a_standby_s_unload_gets_into_the_history_though_a_node_told_the_leader_
     assert [e.by for e in world.ask(op.GetHistory()).events if e.action == "unload"] == ["ann"]
 
 
+def test_a_new_leader_starts_nothing_until_it_has_the_unloads_of_the_other_loaders():
+    world, _ = loaded()
+    world.set_up(False, *world.nodes)
+    restart_with_no_log(world)
+    assert not world.ask(op.Unload(1)).has_copy
+    of_the_standby = world.pending
+    lose_the_loaders_disk(world)
+    world.core.awaits_loaders = True
+    world.set_up(True, *world.nodes)
+    world.run(6)
+    assert world.core.listening
+    world.core.heard_loaders(of_the_standby)
+    world.run(2)
+    assert world.core.sure and world.states() == {1: "retired"} and world.placed() == set()
+
+
 def test_an_unload_beside_the_log_outlives_restarts_and_reaches_a_host_that_joins_later():
     world, _ = loaded()
     world.set_up(False, *world.nodes)

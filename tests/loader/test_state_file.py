@@ -100,3 +100,12 @@ def test_a_crash_at_any_step_of_a_write_leaves_the_old_assignment_or_the_new(tmp
             assert found == [old, new]
             old = found.pop()
             found.clear()
+
+
+def test_no_flipped_bit_gives_another_assignment(tmp_path):
+    state, known = StateFile(tmp_path, "c"), assignment("h1 h2", RING, tombstones=RETIRED)
+    state.write(known)
+    sound = (path := tmp_path / "assignment.json").read_bytes()
+    for at in range(len(sound)):
+        path.write_bytes(sound[:at] + bytes([sound[at] ^ 1 << at % 3]) + sound[at + 1 :])
+        assert state.read() in (known, None), at

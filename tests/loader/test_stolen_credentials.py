@@ -202,6 +202,7 @@ def test_a_leaked_key_retires_nothing_on_a_running_cluster(cluster):
     for name in "loader", "h2":
         cluster.kill(name)
     stored = json.loads(path.read_text())
+    del stored["file_checksum"]
     known = replace(
         msgspec.convert(stored["known"], Assignment, str_keys=True),
         tombstones=Tombstones(((1, 1),)),

@@ -14,10 +14,11 @@ import uvloop
 from ringserve.log import reserve
 from ringserve.log.errors import FullError, StoreError
 from ringserve.log.holders import LOADER
+from ringserve.log.reader import Reader
 from ringserve.proof.local import HANG_S
 from tests.loader.small_disks import ON_A_SMALL_DISK
 from tests.log.network import Network, held_by, lead, payloads, play, scene, until
-from tests.log.stores import one_disk
+from tests.log.stores import CLUSTER_ID, one_disk
 
 
 def test_a_file_has_one_loader_at_a_time(tmp_path):
@@ -168,6 +169,17 @@ async def commits_and_starts_beside_a_greedy_writer(folder):
         assert len(await payloads(store)) == 1003
 
 
+async def reopens_beside_the_ledger(folder):
+    async with one_disk(folder) as (store, writer):
+        await writer.append("journal", b"load")
+        await (ledger := Reader.beside_loader(folder, CLUSTER_ID)).outline()
+    fill(folder)
+    async with one_disk(folder) as (store, writer):
+        await writer.append("journal", b"unload")
+        assert await payloads(store) == [b"load", b"unload"]
+    ledger.close()
+
+
 async def keys_leave_room_for_the_journal(folder):
     async with one_disk(folder) as (store, writer):
         with pytest.raises(FullError, match="disks are full"):
@@ -203,6 +215,7 @@ async def a_holder_commits_on_a_full_disk(folder):
     [
         commits_on_a_full_disk,
         commits_and_starts_beside_a_greedy_writer,
+        reopens_beside_the_ledger,
         keys_leave_room_for_the_journal,
         a_holder_commits_on_a_full_disk,
     ],

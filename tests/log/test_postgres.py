@@ -101,7 +101,7 @@ def test_a_claim_loses_to_a_beat_since_the_lead_was_seen(tmp_path, postgres, mon
         while await second._worker.call(second._read) == seen:
             await asyncio.sleep(POLL_S / 4)
         monkeypatch.setattr(second, "_read", lambda: seen)
-        monkeypatch.setattr(second._standby, "should_claim", lambda *_: True)
+        monkeypatch.setattr(second.standby, "should_claim", lambda *_: True)
         with pytest.raises(DeposedError):
             await second.stand(print)
         await writer.append("journal", b"second")

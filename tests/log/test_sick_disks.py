@@ -31,7 +31,11 @@ class Site:
         self.peers = Peers(Seals([bytes(32)], Random(0).randbytes), "")
         self.start, self.lead, self._sent = Start(self.peers, Random(self.now), 0), None, []
         for name in nodes:
-            self.peers.link(name, name, self.now)
+            self.link(name)
+
+    def link(self, name, place=""):
+        """Each machine has its own disk. A name's first machine is called by that name."""
+        self.peers.link(name, name, self.now, place or name)
 
     def _take(self, last):
         wanted, self.wanted = self.wanted[:1], self.wanted[1:]
@@ -49,7 +53,9 @@ class Site:
                 self._sent.remove(each)
                 _, peer, request = each
                 if self.peers.get(peer.name) is peer:
-                    said = answer(self.disks[peer.name], request)
+                    said = answer(
+                        self.disks.setdefault(peer.place or LOADER, MemoryDisk()), request
+                    )
                     self.peers.answered(peer, said, self.now)
                     if self.lead:
                         self.lead.answered(peer, said)
@@ -128,3 +134,48 @@ def test_a_backup_of_a_history_that_was_given_up_releases_none_of_the_log_s_reco
     site.restart("a", "b", "c")
     site.run(5)
     assert site.payloads("usage") == [b"bill"]
+
+
+def with_a_new_machine_as_a(*nodes):
+    site = with_a_load(*nodes)
+    site.link("a", "new")
+    site.append(("journal", b"move"))
+    assert not site.peers.admits("a", "a", site.now)
+    return site
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_name_s_former_machine_confirms_nothing_that_its_present_one_lacks(restarts):
+    site = with_a_new_machine_as_a("a")
+    site.restart("a") if restarts else site.link("a")
+    site.append(("journal", b"only on the former machine"))
+    confirmed = site.payloads()
+    assert site.lead.away(site.now) == ("a",) and "another machine" in site.peers["a"].failure
+    site.disks[LOADER] = MemoryDisk()
+    site.restart()
+    site.link("a", "new")
+    site.run(5)
+    assert site.payloads() == confirmed == [b"load", b"move"]
+
+
+def test_a_former_machine_holds_a_copy_again_once_the_others_have_dropped_its_name():
+    site = with_a_new_machine_as_a("a", "b", "c")
+    site.link("a")
+    site.run(5)
+    assert site.lead.holders.named == set("abc") and not site.lead.absent(site.now)
+    assert any("a" not in Holders.of(record).named for record in site.lead.outline.own[-4:])
+
+
+def test_a_disk_that_moves_to_another_machine_and_back_holds_its_copy_throughout():
+    site = with_a_load("a")
+    site.disks["new"] = site.disks["a"]
+    for place in "new", "a":
+        site.link("a", place)
+        site.run(1)
+        site.append(("journal", place.encode()))
+    assert site.payloads() == [b"load", b"new", b"a"]
+
+
+def test_an_extent_is_sealed_as_in_every_release():
+    extent, seals = Extent(3, 2, is_whole=True, promised=7), Seals([bytes(32)], bytes)
+    assert seals.extent(extent).seal.hex()[-32:] == "7b93dea7dbe851f3c9d16fdb627e6ff5"

@@ -31,7 +31,7 @@ def test_a_ring_returns_on_a_standby_while_its_lost_host_has_yet_to_stop_it(tmp_
     assert not simulate(192281701950, write_models(tmp_path)).failure
 
 
-def test_a_name_s_copy_is_old_once_its_former_machine_has_died_with_later_records(tmp_path):
+def test_a_name_s_former_machine_confirms_nothing(tmp_path):
     assert not simulate(976007506580, write_models(tmp_path)).failure
 
 
@@ -48,7 +48,7 @@ def test_a_recovery_that_comes_back_with_an_old_copy_makes_no_store_sound(tmp_pa
     assert not simulate(897590172586, write_models(tmp_path)).failure
 
 
-def test_an_unload_with_no_copy_is_delayed_if_only_a_standby_loader_remembers_it(tmp_path):
+def test_a_new_leader_asks_a_standby_loader_for_its_unloads(tmp_path):
     assert not simulate(166946360518, write_models(tmp_path)).failure
 
 

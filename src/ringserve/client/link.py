@@ -21,6 +21,7 @@ from ringserve.protocol.control import SILENT_S
 from ringserve.protocol.handshake import Identity, LinkError, Purpose
 from ringserve.protocol.link import REDIAL_S, Link
 from ringserve.protocol.operator import (
+    NO_LOADER,
     Change,
     Failure,
     Fetched,
@@ -80,6 +81,9 @@ def _explained(cause: str) -> str:
 
 
 class LoaderLink:
+    sees_changes_through = True
+    """False if its caller repeats a change under one `change_id`, perhaps at another loader."""
+
     def __init__(
         self, identity: Identity, *, patient: bool = False, by: str = "", change_id: int = 0
     ) -> None:
@@ -130,13 +134,17 @@ class LoaderLink:
             request = msgspec.structs.replace(request, by=self._by, change_id=self.new_id())
         while True:
             link = await self.connect(give_up_at)
-            self._patient |= isinstance(request, Change)
+            self._patient |= isinstance(request, Change) and self.sees_changes_through
             if isinstance(request, Save):
                 request = msgspec.structs.replace(request, age_s=clock.now() - began_at)
             try:
                 link.send(request)
                 while isinstance(reply := await link.receive(_DECODER, SILENT_S), Progress):
+                    if reply.text.startswith(NO_LOADER):
+                        await asyncio.sleep(QUIET_S)
+                        raise LinkError(reply.text.removeprefix(f"{NO_LOADER}: "))
                     self.report(reply.text, reply.load)
+                    give_up_at = clock.now() + PATIENCE_S
                 break
             except LinkError as error:
                 if not self._patient and clock.now() >= give_up_at:

@@ -1,11 +1,11 @@
 """Applies the log's stream of keys to this loader's table, whether it leads or stands by."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 from ringserve.idempotency.rules import Key
 from ringserve.idempotency.table import Applied, KeyTable
@@ -19,6 +19,8 @@ FOLLOW_S = 1.0
 """A standby's table lags by about this much."""
 SAVE_S = 10.0
 
+T = TypeVar("T")
+
 
 class KeyFollower:
     """Each call but `run` may raise `StoreError`, and may be tried again."""
@@ -28,6 +30,15 @@ class KeyFollower:
         self._table = KeyTable(state_dir)
         self._worker = Worker(self._table.close)
         self._lock = asyncio.Lock()
+        self.failure = ""
+        """The table's last error, until it has caught up again."""
+
+    async def _call(self, job: Callable[[], T]) -> T:
+        try:
+            return await self._worker.call(job)
+        except StoreError as error:
+            self.failure = str(error)
+            raise
 
     async def run(self) -> NoReturn:
         with closing(self._worker):
@@ -36,10 +47,10 @@ class KeyFollower:
                 await asyncio.sleep(FOLLOW_S)
                 with suppress(StoreError):  # A leader meets the same error, and reports it.
                     async with self._lock:
-                        await self._apply_pages(await self._worker.call(self._table.applied))
+                        await self._apply_pages(await self._call(self._table.applied))
                     if clock.now() >= saved_at + SAVE_S:
                         saved_at = clock.now()
-                        await self._worker.call(self._table.save)
+                        await self._call(self._table.save)
 
     async def look_up(
         self, requests: Collection[bytes], newest: Record | None
@@ -49,11 +60,11 @@ class KeyFollower:
         `newest` is the stream's last record, if the caller knows it. That spares reading the log.
         """
         async with self._lock:
-            if newest and (found := await self._worker.call(partial(self._next, requests, newest))):
+            if newest and (found := await self._call(partial(self._next, requests, newest))):
                 return found
-            applied = await self._checked(await self._worker.call(self._table.applied))
+            applied = await self._checked(await self._call(self._table.applied))
             applied = await self._apply_pages(applied)
-            return applied, await self._worker.call(partial(self._table.look_up, requests))
+            return applied, await self._call(partial(self._table.look_up, requests))
 
     def _next(
         self, requests: Collection[bytes], newest: Record
@@ -67,14 +78,15 @@ class KeyFollower:
         while page := await self._reader.read("keys", applied.index):
             is_same_term = applied.position and applied.position.term == page[0].term
             if is_same_term or await self._checked(applied) is applied:
-                applied = await self._worker.call(partial(self._table.apply, page))
+                applied = await self._call(partial(self._table.apply, page))
             else:
                 applied = Applied()
+        self.failure = ""
         return applied
 
     async def _checked(self, applied: Applied) -> Applied:
         """Empty a table that has records which the log lacks, as after `recover`."""
         if applied.position and not await self._reader.has(applied.position):
-            await self._worker.call(self._table.delete)
+            await self._call(self._table.delete)
             return Applied()
         return applied

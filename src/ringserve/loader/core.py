@@ -145,6 +145,8 @@ class Loader:
         """Every run that began before this Unix time is in `state`. It is 0 unless `sure`."""
         self.held: operator.Problem | None = None
         """While the shell sets this, the loader commands nothing, and changes wait."""
+        self.awaits_loaders = False
+        """Set at the start, it listens on until `heard_loaders`."""
         self.mark: Mark | None = None
         """The signed mark of the last confirmed commit in which the loader was `sure`."""
         self._name = name
@@ -336,6 +338,11 @@ class Loader:
             else:
                 recovery.repeat(self._review, event)
 
+    def heard_loaders(self, unloads: Iterable[operator.Event]) -> None:
+        """Take the other loaders' `pending.json`, before any stage that they unloaded can start."""
+        self.repeat(event for event in unloads if event.generation)
+        self.awaits_loaders, self._news = False, True
+
     @property
     def term(self) -> int:
         return self._journal.term
@@ -463,7 +470,8 @@ class Loader:
             present = all(self._has_reported(*node) for node in self._expected)
             over = now >= min(self._listen_until, self._listen_limit)
             is_first = not (self._confirmed_term or self._is_alone)  # Its term has yet to begin.
-            self.listening = is_first or not (over or (present and self._expected))
+            is_early = is_first or self.awaits_loaders
+            self.listening = is_early or not (over or (present and self._expected))
         acts = self.sure and not self.listening
         self._review.begin(now, keep_deadlines=acts, keep_questions=self.listening)
         self._news = False

@@ -3,9 +3,10 @@
 import asyncio
 import itertools
 import logging
+import math
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
@@ -16,7 +17,7 @@ import msgspec
 from ringserve.idempotency.follower import KeyFollower
 from ringserve.idempotency.service import KeyService
 from ringserve.loader.core import TICK_S, Loader
-from ringserve.loader.election import Isolation
+from ringserve.loader.election import Isolation, Outage, Sickness
 from ringserve.loader.instructions import Close, Commit, Destroyed, GiveUp, Send
 from ringserve.loader.journal import head_memo, records, stored
 from ringserve.loader.journal.backup import Backups
@@ -25,14 +26,18 @@ from ringserve.loader.journal.handover import hand_over
 from ringserve.loader.journal.replay import Replay
 from ringserve.loader.journal.survivor import Survivor
 from ringserve.loader.ledger_view import Answers
+from ringserve.loader.probe import keep_probing
 from ringserve.loader.review import listed
+from ringserve.log.election import REST_S, STUCK_TURN_S
 from ringserve.log.errors import DeposedError, StoreError
+from ringserve.log.etcd.peers import Peer, goes_first
 from ringserve.log.holders import LOADER
 from ringserve.log.restore import BACKUP
 from ringserve.log.store import Store
 from ringserve.log.writer import Writer
 from ringserve.protocol import credentials
 from ringserve.protocol.control import (
+    STATUS_S,
     AgentToLoader,
     Assignment,
     Bind,
@@ -41,7 +46,20 @@ from ringserve.protocol.control import (
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import TOO_NEW, Hello, LinkError
 from ringserve.protocol.link import Link, serve
-from ringserve.protocol.operator import Amend, Backup, Failure, OperatorToLoader, Save, Status
+from ringserve.protocol.operator import (
+    NO_LOADER,
+    Amend,
+    Backup,
+    Event,
+    Failure,
+    GetStatus,
+    OperatorToLoader,
+    Problem,
+    Progress,
+    Save,
+    Status,
+    Unload,
+)
 from ringserve.protocol.waiting_room import WaitingRoom
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
@@ -56,6 +74,11 @@ POLL_S = 0.2
 REREAD_S = 0.5
 HOLDERS_S = 2.0
 """A loader that has awaited copy holders for this long begins to serve `status` and `unload`."""
+ASK_LOADERS_S = 2.0
+KEPT_FOR_UNLOADS_BYTES = 2 << 20
+LOAD_FACTOR = 10
+"""The journal's records of a load take up to about this many times the size of its request."""
+NO_ROOM = "the loader's disk is full, and what is left of its reserve is kept for unloads and moves"
 REST_FACTOR = 3
 MAX_REST_S = 0.4
 """News ends the wait for a tick, but only after this many times the CPU time of the last one. So a
@@ -93,6 +116,8 @@ class Leadership:
     ) -> None:
         self.core = core
         self.has_given_up = False
+        self.outage: Outage | None = None
+        """Set if it has no store at all. It then answers only `status` and `unload`."""
         self.answers: Answers | None = None
         self.backups: Backups | None = None
         """Only a leader that has the log has these two."""
@@ -121,8 +146,14 @@ class Leadership:
             if peer.purpose == "operator":
                 while True:
                     request = await link.receive(FROM_OPERATOR, refusal=Failure)
+                    if self.outage and not isinstance(request, GetStatus | Unload):
+                        link.send(Progress(f"{NO_LOADER}: its store is down: {self.outage.why}"))
+                        await asyncio.sleep(STATUS_S)
+                        return
                     if isinstance(request, Save | Amend) and peer.is_later:
                         link.send(Failure(TOO_NEW))  # Its plan's new settings would be lost.
+                    elif isinstance(request, Save | Amend) and not self._has_room(request):
+                        link.send(Failure(NO_ROOM))
                     elif not isinstance(request, Backup):
                         core.operator_asked(clock.now(), number, request)
                     elif self.backups:
@@ -146,6 +177,10 @@ class Leadership:
             del self._links[number]
             core.disconnected(clock.now(), number)
 
+    def _has_room(self, request: Save | Amend) -> bool:
+        needed = KEPT_FOR_UNLOADS_BYTES + LOAD_FACTOR * len(msgspec.msgpack.encode(request))
+        return self._store.reader.copy.spare_bytes >= needed
+
     async def _tick(self) -> NoReturn:
         while True:
             began = time.thread_time()
@@ -153,6 +188,9 @@ class Leadership:
             self.core.key_problems = self._keys.problems() if self._keys else []
             fleet, store = self.core.fleet, self._store
             fleet.store_problems, fleet.holders = tuple(store.problems()), store.holders()
+            if self.outage:
+                text = f"no loader leads, and only `unload` works: {self.outage.why}"
+                fleet.store_problems += (Problem("store_down", text),)
             fleet.awaited_copies, fleet.doubted_holders = store.awaited(), store.doubted()
             self.core.tick(clock.now())
             self._obey()
@@ -233,10 +271,13 @@ class LoaderNode:
         self._upgrade = upgrade
         self._keys = KeyFollower(store.reader, state_dir)
         self._waiting_room = WaitingRoom()
-        self._location = location
         self._signer = credentials.signer(identity.cluster)
         self._leadership: Leadership | None = None
-        self._isolation = Isolation()
+        self._is_shared = isinstance(location, str)
+        self._isolation, self._sickness, self._outage = Isolation(), Sickness(), Outage()
+        self._starting_since = math.inf
+        """When this loader got its turn, until the store has started or failed to."""
+        store.read_unloads = self._read_unloads
         self._courier = Courier(identity, identity.cluster.folder)  # It only ever supplies.
         self._has_given_up = False
         self._excuse = "is waiting for its store"
@@ -251,13 +292,25 @@ class LoaderNode:
             take_usage=self._ledger.take,
             hold=self._waiting_room.hold,
         )
-        jobs = links, self._stand(), self._follow_rotations(), self._courier.run()
+        jobs = [links, self._stand(), self._follow_rotations(), self._courier.run()]
+        if self._is_shared:
+            jobs += self._give_way(), keep_probing(self._state_dir, self._sickness)
         ledger = self._ledger.run(self._store.copy_location, self._hear_ledger)
         await until_one_ends(*jobs, self._store.run(), self._keys.run(), ledger, stop.wait())
 
     def _hear_ledger(self, health: Health) -> None:
         copy = self._store.reader.copy
         copy.damage = copy.damage or health.log_damage
+        if health.failure:
+            self._sickness.failed(clock.now(), health.failure)
+
+    async def _read_pending(self) -> list[Event]:
+        return await self._files.call(partial(stored.read_pending, self._state_dir))
+
+    async def _read_unloads(self) -> list[Event]:
+        with suppress(RingserveError):
+            return await self._read_pending()
+        return []
 
     def _supply(self, caller: socket.socket) -> None:
         # A node keeps its link, so one that was taken too early would hear "no" until it gave up.
@@ -295,8 +348,8 @@ class LoaderNode:
 
     def _is_alone(self, core: Loader) -> bool:
         """Whether it hears no node, and another loader might."""
-        is_shared = isinstance(self._location, str)
-        return is_shared and not core.fleet.joined() and bool(core.state.nodes())
+        has_nodes = bool(core.state.nodes()) or self._store.is_down
+        return self._is_shared and has_nodes and not core.fleet.joined()
 
     async def _converse(self, link: Link) -> None:
         if link.peer.purpose == "copy":
@@ -321,6 +374,22 @@ class LoaderNode:
         self._ledger.follow(self._leadership.answers if self._leadership else None, self._excuse)
 
     async def _stand(self) -> NoReturn:
+        while True:
+            try:
+                writer, replay, asking = await until_one_ends(self._start(), self._help_out())
+                self._store.is_down = False
+                await self._upgrade.convert(writer, self._explain)
+                writer.needs_node = True
+                await replay.advance()
+                await self._lead(writer, replay, asking)
+            except (StoreError, FileGoneError, OSError) as error:
+                self._note_failure(error)
+            finally:
+                await self._store.resign()
+            await asyncio.sleep(POLL_S)
+
+    async def _start(self) -> tuple[Writer, Replay, Awaitable[list[Peer]]]:
+        """Try for a turn until the store starts. The other loaders are asked meanwhile."""
         store = self._store
         while True:
             replay = Replay(store.reader, self._state_dir)
@@ -330,61 +399,131 @@ class LoaderNode:
                 # Before the turn: a leader that is still reading could be deposed.
                 with suppress(StoreError):
                     await replay.advance()
-                unloads = hand_over(self._identity, self._state_dir, self._files)
-                await until_one_ends(store.stand(self._explain), replay.follow(), unloads)
-                writer = await until_one_ends(store.start(), self._await_holders())
-                await self._upgrade.convert(writer, self._explain)
-                writer.needs_node = True
-                await replay.advance()
-                await self._lead(writer, replay)
-            except (StoreError, FileGoneError) as error:
-                self._explain(f"is waiting for its store: {error}")
+                await until_one_ends(store.stand(self._stand_by), replay.follow())
+                self._starting_since = clock.now()
+                asking = asyncio.create_task(self._ask_loaders())
+                writer = await store.start()
+                if clock.now() > self._starting_since + ASK_LOADERS_S:  # More may be up by now.
+                    asking = asyncio.create_task(self._ask_loaders())
+                self._outage.went_well(clock.now())
+                return writer, replay, asking
+            except (StoreError, FileGoneError, OSError) as error:
+                self._note_failure(error)
             finally:
-                await store.resign()
+                self._starting_since = math.inf
+            await store.resign()
             await asyncio.sleep(POLL_S)
+
+    async def _ask_loaders(self) -> list[Peer]:
+        return await self._store.ask_loaders() if self._is_shared else []
+
+    def _stand_by(self, excuse: str) -> None:
+        self._outage.went_well(clock.now())
+        self._explain(excuse)
+
+    def _note_failure(self, error: Exception) -> None:
+        self._explain(f"is waiting for its store: {error}")
+        self._isolation.deposed(by_another=isinstance(error, DeposedError))
+        if isinstance(error, DeposedError):
+            self._sickness.deposed(clock.now())
+        else:
+            self._outage.failed(clock.now(), str(error))
+
+    async def _help_out(self) -> NoReturn:
+        """Until the store starts: pass unloads on to a leader, or take them if there is none."""
+        while True:
+            unloads = hand_over(self._identity, self._state_dir, self._files)
+            await until_one_ends(unloads, self._until_needed())
+            if self._store.is_down:
+                await self._bridge_outage()
+            else:
+                await until_one_ends(self._await_holders(), self._until_start_ends())
+
+    def _is_down(self) -> bool:
+        if self._store.awaited():
+            self._outage.went_well(clock.now())
+        self._store.is_down = self._outage.is_on(clock.now())
+        return self._store.is_down
+
+    async def _goes_first(self) -> bool:
+        return goes_first(self._identity.name, await self._ask_loaders())
+
+    async def _until_needed(self) -> None:
+        while True:
+            await asyncio.sleep(POLL_S)
+            if not self._is_down():
+                if clock.now() >= self._starting_since + HOLDERS_S and self._store.awaited():
+                    return
+            elif await self._goes_first():
+                return
+            else:
+                await asyncio.sleep(ASK_LOADERS_S)
+
+    async def _until_start_ends(self) -> None:
+        began = self._starting_since
+        while self._starting_since == began != math.inf:
+            await asyncio.sleep(TICK_S)
+
+    async def _bridge_outage(self) -> None:
+        """Answer with no log. It rests now and then, so that nodes can find any leader."""
+
+        async def until_it_ends() -> None:
+            while self._is_down():
+                await asyncio.sleep(POLL_S)
+
+        async def until_another_goes_first() -> None:
+            while await self._goes_first():
+                await asyncio.sleep(ASK_LOADERS_S)
+
+        replay = Replay(self._store.reader, self._state_dir)
+        with suppress(StoreError, TimeoutError):
+            await asyncio.wait_for(replay.advance(), REREAD_S)
+        ends = until_it_ends(), until_another_goes_first(), asyncio.sleep(STUCK_TURN_S)
+        await until_one_ends(self._hold(replay, None), *ends)
+        await until_one_ends(until_it_ends(), asyncio.sleep(REST_S))
 
     def _new_core(self, replay: Replay, inherited: int | None) -> Loader:
         name, times = self._identity.name, (clock.now(), time.time())
         return Loader(name, self._signer, replay.state, inherited, *times, replay.entries)
 
     async def _await_holders(self) -> NoReturn:
-        await asyncio.sleep(HOLDERS_S)
-        while not self._store.awaited():
-            await asyncio.sleep(POLL_S)
         self._explain("is waiting for copies of its log")
         survivor = Survivor(self._store, self._state_dir)
         replay = await survivor.own()  # `unload` must not wait for another disk's journal.
         while True:
             replay = await until_one_ends(self._hold(replay, survivor), survivor.changed())
 
-    async def _hold(self, replay: Replay, survivor: Survivor) -> NoReturn:
+    async def _hold(self, replay: Replay, survivor: Survivor | None) -> NoReturn:
         """Serve `status`, `unload` and `recover` from a journal that may be old."""
-        pending = await self._files.call(partial(stored.read_pending, self._state_dir))
+        pending = await self._read_pending()
         core = self._new_core(replay, None)
-        core.is_of_latest_log = survivor.is_current
+        if survivor:
+            core.is_of_latest_log = survivor.is_current
         core.repeat(pending)
         saver = BesideLog(pending, self._state_dir, self._files)
-        self._become(leadership := Leadership(core, self._store, saver, None))
+        leadership = Leadership(core, self._store, saver, None)
+        leadership.outage = None if survivor else self._outage
+        self._become(leadership)
         try:
             await leadership.run()
         finally:
             self._has_given_up |= leadership.has_given_up
             self._become(None)
 
-    async def _lead(self, writer: Writer, replay: Replay) -> None:
+    async def _lead(self, writer: Writer, replay: Replay, asking: Awaitable[list[Peer]]) -> None:
         folder = self._state_dir
-        pending = await self._files.call(partial(stored.read_pending, folder))
+        pending = await self._read_pending()
         is_backup = await self._files.call((folder / BACKUP).exists)
         is_empty = not replay.state.sequence
         core = self._new_core(replay, writer.inherited)
         memo = head_memo.read(self._identity.cluster.id)
-        is_shared = isinstance(self._location, str)
-        core.marks.recall(memo, writer.cold_at, lost_copies=writer.lost, shared=is_shared)
+        core.marks.recall(memo, writer.cold_at, lost_copies=writer.lost, shared=self._is_shared)
         is_sole_backup = is_backup and self._store.holders() == (LOADER,)
         if is_sole_backup or (writer.lost and (self._has_given_up or is_backup or is_empty)):
             core.halt(f"most copies of its log were lost{', and it has a backup' * is_backup}")
         self._has_given_up = False
         core.repeat(pending)
+        core.awaits_loaders = True
         keys = KeyService(self._keys, writer, lambda: core.key_facts(clock.now()))
         leadership = Leadership(
             core, self._store, ToLog(writer, pending, folder, self._files), keys
@@ -395,25 +534,38 @@ class LoaderNode:
         self._explain(f"leads, in term {core.term}")
         try:
             jobs = self._upgrade.lead(core, keys, writer), leadership.run()
-            await until_one_ends(*jobs, writer.ended(), self._offer_when_alone(core))
+            await until_one_ends(*jobs, writer.ended(), _hear_loaders(core, asking))
         except asyncio.CancelledError:
             self._explain("is stopping")
-            raise
-        except StoreError as error:
-            self._isolation.deposed(by_another=isinstance(error, DeposedError))
             raise
         finally:
             self._become(None)
 
-    async def _offer_when_alone(self, core: Loader) -> NoReturn:
-        offered = False
+    async def _give_way(self) -> NoReturn:
+        """Offer any turn that this loader cannot use, and let sound standbys go first."""
+        told = ""
         while True:
             await asyncio.sleep(POLL_S)
-            if self._isolation.offers(clock.now(), alone=self._is_alone(core)) != offered:
-                offered = not offered
-                if offered:
-                    log.warning("this loader hears no node, so a standby may take the lead")
-                self._store.offer(is_offered=offered)
+            now, leadership = clock.now(), self._leadership
+            if self._keys.failure:
+                self._sickness.failed(now, self._keys.failure)
+            why = self._sickness.why(now)
+            if leadership and not leadership.outage:
+                core = leadership.core  # With no log, it may not know that there are nodes.
+                is_alone = self._is_alone(core) or not (core.has_log or core.fleet.joined())
+                if self._isolation.offers(now, alone=is_alone):
+                    why = why or "it hears no node"
+            if why and why != told:
+                log.warning("this loader gives way to any other, since %s", why)
+            told = why
+            self._store.offer(is_offered=bool(why))
+            self._store.standby.defer_s = self._sickness.defer_s(now)
+
+
+async def _hear_loaders(core: Loader, asking: Awaitable[list[Peer]]) -> NoReturn:
+    core.heard_loaders(event for peer in await asking for event in peer.unloads)
+    while True:
+        await asyncio.Future()
 
 
 def _source(link: Link) -> str:

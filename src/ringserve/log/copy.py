@@ -75,6 +75,8 @@ class Copy:
         self._is_writing = False
         self._is_absent = False
         """There is no file, and a transaction that only reads makes none."""
+        self.spare_bytes = Room().free
+        """The disk's free room and the reserve, as `room` last found them."""
         self.damage = ""
         """Why it must be set aside, if it must."""
         self._table = 0
@@ -134,6 +136,7 @@ class Copy:
         if not (path := self.database.path):
             return Room()
         free = shutil.disk_usage(path.parent).free if path.parent.exists() else 0
+        self.spare_bytes = free + (reserve.left(self._reserve) if self._reserve else 0)
         if self._is_absent:
             return Room(0, free)
         [(size, unused)] = self.database.execute(

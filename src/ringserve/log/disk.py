@@ -12,6 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from ringserve.log.records import ZEROS, Indexes, Row, Stream
+from ringserve.log.seats import Seat
 from ringserve.protocol.position import Position
 
 
@@ -31,6 +32,8 @@ class Extent(Struct, frozen=True, array_like=True):
     """The newest confirmed record that it was told of. A former holder keeps this."""
     seal: bytes = b""
     """A loader's authentication tag over the other fields. See `seals`."""
+    seats: tuple[Seat, ...] = ()
+    """Only on the loader's disk, and not under the seal."""
 
 
 class Room(Struct, frozen=True, array_like=True):

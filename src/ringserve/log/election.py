@@ -11,6 +11,9 @@ TAKEOVER_S = 2.5
 AFTER_OUTAGE_S = 1.0
 """An outage of the store has most likely ended the last term. A leader that lives beats sooner."""
 POLL_S = 0.2
+STUCK_TURN_S = 30.0
+REST_S = 3.0
+"""A stuck loader may be cut off from one that leads. Between its turns, nodes can find that one."""
 
 
 @dataclass(frozen=True)
@@ -26,7 +29,9 @@ class Standby:
     def __init__(self) -> None:
         self._seen: Lead | None = None
         self._claim_at = 0.0
-        self._blind_since = math.inf
+        self._blind_since = self._free_since = math.inf
+        self.defer_s = 0.0
+        """Set while this loader is sick, so that a sound one claims first."""
 
     def store_failed(self, now: float) -> None:
         self._blind_since = min(self._blind_since, now)
@@ -38,4 +43,6 @@ class Standby:
             self._claim_at = now + TAKEOVER_S
         self._seen = lead
         self._blind_since = math.inf
-        return not lead.holder or now >= self._claim_at
+        self._free_since = math.inf if lead.holder else min(self._free_since, now)
+        has_lapsed = now >= self._claim_at + min(self.defer_s, TAKEOVER_S)
+        return has_lapsed or now >= self._free_since + self.defer_s

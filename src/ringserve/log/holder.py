@@ -50,7 +50,7 @@ class Holder:
     def __init__(self, identity: Identity, state_dir: Path) -> None:
         self._identity = identity
         self._folder = state_dir / NAME
-        self._machine = Machine.here()
+        self._machine = Machine.here(state_dir)
         self._worker = Worker(lambda: None)
         self._copy: Copy | None = None
         self._memory = Memory()

@@ -12,11 +12,12 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from ringserve.log.disk import Answer, Extent, Fetch, Holding, Page, Stored
+from ringserve.log.disk import Answer, Extent, Failed, Fetch, Holding, Page, Stored
 from ringserve.log.errors import DeposedError, StoreError
 from ringserve.log.holders import LOADER, WANTED, Holders, choose, with_loader
 from ringserve.log.peers import Peer, Peers
 from ringserve.log.records import PAGE_BYTES, Record, Row, capped
+from ringserve.log.seats import TAKEN, Seat
 from ringserve.log.start import Started
 from ringserve.protocol.position import Position
 
@@ -73,7 +74,8 @@ class Lead:
         self._round = 1
         self._progress = {LOADER: _Progress(own, started.last.index, 0, 0, is_alien=False)}
         self._reading_for: _Progress | None = None
-        self._began = now
+        self._began = self._now = now
+        self._seats = {seat.holder: seat for seat in own.extent.seats}
         self._target: frozenset[str] = frozenset()
         self.holders = Holders.of(self.outline.own[-1])
         if started.new_era:
@@ -156,18 +158,32 @@ class Lead:
             raise DeposedError(f"{peer.name} has promised a later term")
         is_alien = not self.outline.has(extent.witness)
         shared = 0 if is_alien else self.outline.shared_with(outline)
+        if (seat := self._seats.get(peer.name)) and seat.bars(peer.place, shared):
+            self._progress.pop(peer.name, None)
+            self._peers.answered(peer, Failed(TAKEN), self._now)
+            return
+        if peer.failure == TAKEN:
+            peer.failure = ""
         heard_in = self.begin_proof() if peer.name in self._fed() else 0
         self._progress[peer.name] = _Progress(peer, shared, self._last.index, heard_in, is_alien)
 
     def step(self, now: float) -> None:
         """Call it after every event."""
+        self._now = now
         self._confirm()
         if len(self.holders.groups) > 1 and self._is_named:
             self._name([self.holders.groups[-1]])
         for name in self._fed():
             if progress := self._current(name):
+                self._seat(progress.peer)
                 self._feed(progress, now)
         self._feed_own(now)
+
+    def _seat(self, peer: Peer) -> None:
+        seat = self._seats.get(peer.name, Seat(peer.name, peer.place))
+        if peer.place:
+            is_same = seat.place == peer.place
+            self._seats[peer.name] = seat if is_same else seat.moved(peer.place, self._last.index)
 
     def review(self, now: float) -> None:
         """Call it now and then, before `step`. It looks at every node."""
@@ -181,6 +197,8 @@ class Lead:
             if progress := self._current(name):
                 progress.fill_to, progress.heard_in = self._last.index, self.begin_proof()
         self._target = target
+        if self._is_settled:
+            self._seats = {name: self._seats[name] for name in self._fed() if name in self._seats}
         is_ready = all(map(self._is_filled, target - self.holders.named))
         if self._is_settled and target != self.holders.named and is_ready and not self.away(now):
             # A loader that alone held the log may return on that disk, and start with no node.
@@ -216,7 +234,8 @@ class Lead:
             return self.holders.groups[-1]
         shunned = {name for name in able if now < peers[name].failed_at + SHUNNED_S}
         chosen = choose(able, self._own.machine, [named, self._target], shunned)
-        rest = named - peers.forgotten - set(chosen)
+        barred = {name for name in named if name in peers and peers[name].failure == TAKEN}
+        rest = named - peers.forgotten - barred - set(chosen)
         kept = sorted(rest, key=lambda name: (not self._is_up(name, now), name))
         room = WANTED - len(chosen) - (LOADER in self.holders.named)
         return with_loader(chosen + kept[: max(0, room)])
@@ -283,6 +302,7 @@ class Lead:
             is_whole=kept.is_whole or is_filled,
             promised=self.term,
             witness=witness,
+            seats=tuple(self._seats.values()) if peer is self._own else (),
         )
         if not rows and last < kept.last:
             return  # Its own tail goes only for a record of this log.

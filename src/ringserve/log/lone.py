@@ -135,10 +135,13 @@ class LoneStore(Store):
     async def converse(self, link: Link) -> None:
         name, peers = f"{link.peer.role} {link.peer.name}", self._peers
         machine = await link.receive(_MACHINE, HANDSHAKE_S, 4096)
+        if not peers.admits(name, machine.place, clock.now()):
+            await asyncio.sleep(IDLE_S)  # Or it would dial again at once.
+            return
         if name in self._links:
             self._links[name].abort()
         self._links[name] = link
-        peers.link(name, machine.boot_id, clock.now())
+        peers.link(name, machine.boot_id, clock.now(), machine.place)
         peer = peers[name]
         try:
             self._advance(peer)

@@ -1,5 +1,8 @@
 """What a node and a loader say on a link for `copy`, besides a disk's requests and answers."""
 
+import hashlib
+import os
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import Struct
@@ -13,11 +16,17 @@ class Machine(Struct, frozen=True, tag=True):
     """A node's first message."""
 
     boot_id: str
+    place: str = ""
+    """A hash that names its machine and state folder, through reboots and emptied disks."""
 
     @classmethod
-    def here(cls) -> "Machine":
-        """Containers on one machine have the same one."""
-        return cls(Path("/proc/sys/kernel/random/boot_id").read_text())
+    def here(cls, folder: Path = Path()) -> "Machine":
+        """Containers on one machine have the same `boot_id`."""
+        names = [os.fsencode(os.uname().nodename), bytes(folder.absolute())]
+        with suppress(OSError):
+            names.append(Path("/etc/machine-id").read_bytes())
+        place = hashlib.sha256(b"\0".join(names)).hexdigest()[:16]
+        return cls(Path("/proc/sys/kernel/random/boot_id").read_text(), place)
 
 
 class Idle(Struct, frozen=True, tag=True):

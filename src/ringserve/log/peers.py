@@ -38,6 +38,7 @@ class Peer:
 
     name: str
     machine: str
+    place: str = ""
     said: Extent | None = None
     """The extent as the disk last reported or stored it, or None if that is unknown."""
     extent: Extent = field(default_factory=Extent)
@@ -82,8 +83,17 @@ class Peers(dict[str, Peer]):
     def doubted(self, holders: Iterable[str]) -> set[str]:
         return {name for name in holders if not (name in self and self[name].is_unbroken)}
 
-    def link(self, name: str, machine: str, now: float) -> None:
-        self[name] = Peer(name, machine)
+    def admits(self, name: str, place: str, now: float) -> bool:
+        """A name's former machine does not take the link of its present one."""
+        linked = self.get(name)
+        return not any(
+            (seat.holder, seat.place) == (name, linked.place) and place in seat.former
+            for seat in self[LOADER].extent.seats
+            if linked and linked.is_prompt(now)
+        )
+
+    def link(self, name: str, machine: str, now: float, place: str = "") -> None:
+        self[name] = Peer(name, machine, place)
         self.ask(self[name], now)
 
     def ask(self, peer: Peer, now: float) -> None:

@@ -12,15 +12,18 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
-from ringserve.log.election import POLL_S, Lead, Standby
+from ringserve.log.election import POLL_S, TAKEOVER_S, Lead
 from ringserve.log.errors import DeposedError, StoreError
+from ringserve.log.etcd.peers import Summary
 from ringserve.log.lone import LoneStore
 from ringserve.log.restore import take_backup
 from ringserve.log.writer import Writer
 from ringserve.protocol.handshake import Hello, Identity
+from ringserve.protocol.link import Link
 from ringserve.system import clock
 from ringserve.system.sql import Database
 from ringserve.system.sql_worker import SharedWorker
+from ringserve.system.waits import until_one_ends
 
 TABLE = "CREATE TABLE log_lead AS SELECT 0::BIGINT AS turn, 0::BIGINT AS beat, ''::TEXT AS holder"
 RESIGN_S = 1.0
@@ -32,7 +35,6 @@ class PostgresStore(LoneStore):
         self._state_dir = state_dir
         self._database = Database(url, "lead")
         self._worker = SharedWorker(self._database)
-        self._standby = Standby()
         self._turn = 0
         """A random number while it is this loader's turn."""
         self._is_offered = False
@@ -51,7 +53,7 @@ class PostgresStore(LoneStore):
             await self.reader.call(partial(take_backup, self._state_dir, self.reader.copy))
             while True:
                 lead = await self._worker.call(self._read)
-                if self._standby.should_claim(clock.now(), lead):
+                if self.standby.should_claim(clock.now(), lead):
                     break
                 self.drop_links()
                 if lead.holder == self.identity.name:
@@ -65,14 +67,25 @@ class PostgresStore(LoneStore):
                 (turn, self.identity.name, lead.term, lead.beat),
             )
         except StoreError:
-            self._standby.store_failed(clock.now())
+            self.standby.store_failed(clock.now())
             self.drop_links()
             raise
         self._turn, self._is_offered = turn, False
 
     async def start(self) -> Writer:
         self._beating = asyncio.create_task(self._beat())
-        return await super().start()
+        return await until_one_ends(super().start(), self._yield_to_a_leader())
+
+    async def _yield_to_a_leader(self) -> NoReturn:
+        """A turn that was won on a former primary would keep its nodes from the leader for ever."""
+        while True:
+            await asyncio.sleep(TAKEOVER_S)
+            if self.awaited() and any(peer.leads for peer in await self.ask_loaders()):
+                await self._worker.call(self._database.shun_server)
+                await self.reader.call(self.reader.copy.database.shun_server)
+                self._turn = 0
+                self.drop_links()
+                raise DeposedError("another loader leads, perhaps on another server")
 
     async def resign(self) -> None:
         await super().resign()
@@ -85,7 +98,17 @@ class PostgresStore(LoneStore):
                     await self._change("holder = '' WHERE turn = ?", (turn,))
 
     def objection(self, hello: Hello) -> str | None:
-        return None if self._turn else f"loader {self.identity.name} does not lead"
+        is_wanted = self._turn or hello.role == "loader"
+        return None if is_wanted else f"loader {self.identity.name} does not lead"
+
+    async def converse(self, link: Link) -> None:
+        if link.peer.role == "loader":  # It needs no copy, since the loaders share theirs.
+            unloads = await self.read_unloads()
+            leads = bool(self._writer and not self._writer.away)
+            link.send(Summary([], 0, self.is_down, unloads, leads))
+            await link.drain()
+        else:
+            await super().converse(link)
 
     def offer(self, *, is_offered: bool) -> None:
         self._is_offered = is_offered

@@ -31,6 +31,12 @@ def lending(path: Path, payload_bytes: int) -> Iterator[None]:
         refill(path)
 
 
+def left(path: Path) -> int:
+    with suppress(OSError):
+        return path.stat().st_size
+    return 0
+
+
 def shortage(path: Path) -> str:
     """Take back any room that has become free, and say if the disk is full."""
     refill(path)

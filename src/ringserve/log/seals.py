@@ -10,13 +10,14 @@ from collections.abc import Callable, Sequence
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from ringserve.log.disk import Extent
 from ringserve.log.records import Record, Row
 
 NAME_BYTES = 8
 NONCE_BYTES = 12
+SEALED_FIELDS = 6
 
 
 class BrokenSealError(Exception):
@@ -79,4 +80,5 @@ def _name_of(key: bytes) -> bytes:
 
 
 def _wording(extent: Extent) -> bytes:
-    return msgspec.msgpack.encode(replace(extent, seal=b""))
+    """Every release must word an extent alike, so later fields are left out."""
+    return msgspec.msgpack.encode((*astuple(extent)[:SEALED_FIELDS], b""))

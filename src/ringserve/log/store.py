@@ -2,12 +2,14 @@
 
 import asyncio
 from abc import ABC, abstractmethod
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import NoReturn
 
 from ringserve.log.copy import Copy
+from ringserve.log.election import Standby
+from ringserve.log.etcd import peers
 from ringserve.log.etcd.folders import SCHEME
 from ringserve.log.messages import Idle
 from ringserve.log.reader import Reader
@@ -15,7 +17,7 @@ from ringserve.log.records import Latest, Record
 from ringserve.log.writer import Writer
 from ringserve.protocol.handshake import Hello, Identity
 from ringserve.protocol.link import Link
-from ringserve.protocol.operator import Problem
+from ringserve.protocol.operator import Event, Problem
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import make_folder
 
@@ -33,6 +35,11 @@ class Store(ABC):
         self.identity = identity
         self.copy_location = copy_location
         self.reader = Reader(Copy(copy_location, identity.cluster.id))
+        self.standby = Standby()
+        self.is_down = False
+        """Set while this loader's tries for a turn keep failing. Other loaders are told."""
+        self.read_unloads: Callable[[], Awaitable[list[Event]]] = _no_unloads
+        """Gives those that this loader has taken beside the log. Other loaders are told."""
 
     @abstractmethod
     async def run(self) -> NoReturn:
@@ -73,6 +80,11 @@ class Store(ABC):
         """Between turns: set the own copy aside if it is damaged. The next turn fills it again."""
         await self.reader.mend()
 
+    async def ask_loaders(self) -> list[peers.Peer]:
+        """What the other loaders in reach say of themselves."""
+        async with peers.in_reach(self.identity) as others:
+            return others
+
     def objection(self, hello: Hello) -> str | None:
         """Why this loader turns away a link for `copy`."""
         return None
@@ -99,6 +111,10 @@ class Store(ABC):
     def forget(self, node: str) -> None:
         """An operator has declared this node's copy destroyed."""
         return
+
+
+async def _no_unloads() -> list[Event]:
+    return []
 
 
 async def keep_idle(link: Link) -> None:

@@ -552,6 +552,10 @@ class History(Struct, frozen=True, tag=True):
     """The latest of the operators' changes, oldest first."""
 
 
+NO_LOADER = "waiting for a loader"
+"""A `Progress` that begins so comes from a loader that cannot lead."""
+
+
 class Progress(Struct, frozen=True, tag=True):
     text: str
     """What the request is waiting for. It is often the same as the last, and may be empty."""

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
-from xxhash import xxh3_128_digest
+from xxhash import xxh3_64_hexdigest, xxh3_128_digest
 
 from ringserve.protocol import patches
 from ringserve.protocol.control import Assignment
@@ -25,6 +25,7 @@ PLAIN_BYTES = 128 << 10
 STORE_RETRY_S = 5.0
 MARK_GAP_S = 2.0
 """Marks come every second, and change as the log grows. They are written this far apart."""
+_CHECKSUM = b',"file_checksum":"'
 log = logging.getLogger(__name__)
 
 
@@ -37,6 +38,18 @@ class _State(_Versioned):
     known: Assignment | None = None
     packed: bytes = b""
     """In place of `known`, from format 3."""
+
+
+def _with_checksum(data: bytes) -> bytes:
+    """Add a last field to a JSON object. Releases up to 0.14.0 write none, and ignore one."""
+    return b'%s%s%s"}' % (data[:-1], _CHECKSUM, xxh3_64_hexdigest(data).encode())
+
+
+def _checked(data: bytes) -> bytes:
+    body, has_checksum, _ = data.rpartition(_CHECKSUM)
+    if has_checksum and _with_checksum(body + b"}") != data:
+        raise ValueError("it fails its checksum")
+    return data
 
 
 class StateFile:
@@ -92,7 +105,7 @@ class StateFile:
     def read(self) -> Assignment | None:
         """A missing or damaged file is an empty disk, which the loader fills again."""
         try:
-            data = self._path.read_bytes()
+            data = _checked(self._path.read_bytes())
             found = msgspec.json.decode(data, type=_Versioned)
             if found.version > VERSION:
                 raise RingserveError(
@@ -126,7 +139,7 @@ class StateFile:
             self._base = b""
             packed = patches.make(b"", body) if len(body) > PLAIN_BYTES else b""
             stored = _State(VERSION, self._cluster_id, None if packed else known, packed)
-            write_durably(self._path, msgspec.json.encode(stored))
+            write_durably(self._path, _with_checksum(msgspec.json.encode(stored)))
             self._base, self._base_bytes = packed and body, len(packed)
         except OSError as error:
             return f"cannot write {self._path}: {error.strerror}"

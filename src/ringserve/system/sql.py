@@ -216,8 +216,9 @@ class Database:
         self._gone, self._files = None, {}
 
     def shun_server(self) -> None:
-        """Make the next connection to another of the URL's servers."""
+        """Hang up, and make the next connection to another of the URL's servers."""
         self._shunned = self._server
+        self.close()
 
     def abort(self) -> None:
         """From any thread: fail the statement that waits for a server. A disk cannot be left."""

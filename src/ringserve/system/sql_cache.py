@@ -48,6 +48,10 @@ class CacheFile(Database):
         self.execute(sql, parameters)
         return int(self._connection.changes())
 
+    def has_caused(self, error: StoreError) -> bool:
+        """Whether this file has failed or hangs, and not something else in the same job."""
+        return isinstance(error.__cause__, self._errors) or self.waiting_since is not None
+
     def save(self) -> None:
         if self.is_open:
             with self.transaction():

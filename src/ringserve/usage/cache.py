@@ -35,6 +35,8 @@ class Cache:
         self.is_lost = asyncio.Event()
         self.log_damage = ""
         """Set if the loader's copy of the log is damaged, which only the loader can mend."""
+        self.failure = ""
+        """Set whenever the file fails."""
         self._worker = SharedWorker(self.db, reader.copy.database)
         self._loss = ""
 
@@ -50,6 +52,10 @@ class Cache:
             return await self._worker.call(partial(self._run, job))
         except CacheLostError:
             self.is_lost.set()
+            raise
+        except StoreError as error:
+            if self.db.has_caused(error):
+                self.failure = str(error)
             raise
 
     def _run(self, job: Callable[[], T]) -> T:

@@ -56,7 +56,8 @@ class Turn(Struct, frozen=True, tag=True):
 class Health(Struct, frozen=True, tag=True):
     """The trouble that the ledger has had with the loader's disk since it last said so."""
 
-    log_damage: str
+    failure: str
+    log_damage: str = ""
 
 
 class _Heir(Struct, frozen=True):
@@ -150,15 +151,17 @@ class LedgerProcess:
         link.send((location, b"") if isinstance(location, str) else ("", bytes(location)))
         link.send(self._turn)
         passing = asyncio.create_task(self._pass_callers())
-        watching = asyncio.create_task(self._watch())
+        watching = asyncio.create_task(self._watch(hear))
         try:
             while True:
                 turn, news = await link.receive(_FROM_LEDGER)
                 self._silent_s = 0
-                if not self._leader or turn != self._turn.number:
+                if turn != self._turn.number:
                     continue
                 if isinstance(news, Health):
                     hear(news)
+                elif not self._leader:
+                    continue
                 elif isinstance(news, Append):
                     self._leader.append(news, partial(self._tell, turn))
                 else:
@@ -185,12 +188,13 @@ class LedgerProcess:
             return self._heir.poll() is not None
         return bool(os.waitpid(self._pid, os.WNOHANG)[0])
 
-    async def _watch(self) -> NoReturn:
+    async def _watch(self, hear: Callable[[Health], None]) -> NoReturn:
         """Report a silent ledger. Sleeps are counted, so a pause of the loader is no silence."""
         while True:
             await asyncio.sleep(1)
             self._silent_s = self._silent_s + 1 if self._leader else 0
             if self._leader and self._silent_s >= SILENT_S:
+                hear(Health("its ledger's process is silent"))
                 self._leader.note_problem(
                     f"its process (pid {self._pid}) has been silent for {self._silent_s} s; "
                     "restart the loader"
@@ -285,9 +289,10 @@ class _Ledger:
     async def _tell_health(self, cache: Cache, loader: Link) -> NoReturn:
         while True:
             await asyncio.sleep(HEALTH_S)
-            if cache.log_damage:
-                loader.send((self._turn, Health(cache.log_damage)))
-                cache.log_damage = ""
+            if cache.failure or cache.log_damage:
+                damage = cache.log_damage if self._spell else ""  # A standby may have mended it.
+                loader.send((self._turn, Health(cache.failure, damage)))
+                cache.failure = cache.log_damage = ""
 
     async def _end_turn(self) -> None:
         if self._following:

@@ -7,14 +7,15 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
-from xxhash import xxh3_64_digest
+from msgspec.structs import asdict
+from xxhash import xxh3_64_digest, xxh3_64_hexdigest
 
 from ringserve.loader.journal.records import KEY_OF_FORGET, ChangeBegan, Entry, Noted
 from ringserve.loader.journal.state import State
 from ringserve.log import reserve
 from ringserve.protocol.operator import Event
 from ringserve.protocol.position import Position
-from ringserve.system.errors import RingserveError
+from ringserve.system.errors import RingserveError, StoreError
 from ringserve.system.files import sync_folder, write_durably
 
 FORMAT = 7
@@ -82,12 +83,31 @@ def pending_of(entries: tuple[Entry, ...], pending: list[Event]) -> list[Event]:
     return [event for event in events if event not in pending]
 
 
+class _Checked(Event, frozen=True):
+    """Releases up to 0.14.0 write no checksum, and ignore one."""
+
+    checksum: str = ""
+
+    @classmethod
+    def of(cls, event: Event) -> "_Checked":
+        return cls(**asdict(event), checksum=xxh3_64_hexdigest(msgspec.json.encode(event)))
+
+    def event(self) -> Event:
+        event = msgspec.convert(asdict(self), Event)
+        if self.checksum and self != self.of(event):
+            raise msgspec.DecodeError("it fails its checksum")
+        return event
+
+
 def read_pending(folder: Path) -> list[Event]:
     try:
-        return msgspec.json.decode((folder / PENDING).read_bytes(), type=list[Event])
+        found = msgspec.json.decode((folder / PENDING).read_bytes(), type=list[_Checked])
+        return [each.event() for each in found]
     except FileNotFoundError:
         return []
-    except (OSError, msgspec.DecodeError) as error:
+    except OSError as error:
+        raise StoreError(f"cannot read {folder / PENDING}: {error.strerror}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise RingserveError(
             f"cannot read {folder / PENDING} ({error}); remove it, and repeat any `unload` that "
             "said it had no copy yet"
@@ -95,7 +115,7 @@ def read_pending(folder: Path) -> list[Event]:
 
 
 def write_pending(folder: Path, events: list[Event]) -> None:
-    data = msgspec.json.encode(events)
+    data = msgspec.json.encode(list(map(_Checked.of, events)))
     with reserve.lending(folder / "log.reserve", len(data)):
         write_durably(folder / PENDING, data)
 

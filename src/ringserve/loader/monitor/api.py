@@ -63,6 +63,7 @@ class Call(LoaderLink):
 
     def __init__(self, identity: Identity, caller: str, change_id: int) -> None:
         super().__init__(identity, by=f"token {caller}", change_id=change_id)
+        self.sees_changes_through = not change_id
         self.asked_at = clock.now()
         self.progress = "it has begun"
         self.result: asyncio.Future[bytes]

@@ -1,7 +1,7 @@
 """Loaders ask each other for their copies of the log, over links whose purpose is `copy`."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 
@@ -15,6 +15,7 @@ from ringserve.log.reader import Reader
 from ringserve.log.records import STREAMS, Indexes, Outline, Record
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import Link, dial
+from ringserve.protocol.operator import Event
 
 GREET_S = 1.0
 PAGE_S = 30.0
@@ -27,6 +28,10 @@ class Summary(Struct, frozen=True):
     last: int
     is_stuck: bool
     """It could not lead now."""
+    unloads: list[Event] = []
+    """Those that it has taken beside the log, and that no leader has confirmed."""
+    leads: bool = False
+    """On PostgreSQL: most holders confirm its commits."""
 
 
 class Page(Struct, frozen=True):
@@ -45,7 +50,7 @@ class Peer:
         self._link = link
         self.name = link.peer.name
         self.outline = Outline(summary.own, summary.last)
-        self.is_stuck = summary.is_stuck
+        self.is_stuck, self.unloads, self.leads = summary.is_stuck, summary.unloads, summary.leads
 
     async def records_after(self, index: int) -> tuple[list[Record], Indexes]:
         """The next page, and the floors under which it leaves records out."""
@@ -64,6 +69,11 @@ class Peer:
             journal += (record for record in records if record.stream == "journal")
             after = records[-1].index
         return journal
+
+
+def goes_first(name: str, others: Iterable[Peer]) -> bool:
+    """Whether this stuck loader is the one to answer `unload`, since no other can lead."""
+    return all(peer.is_stuck and name < peer.name for peer in others)
 
 
 @asynccontextmanager
@@ -86,10 +96,10 @@ async def in_reach(identity: Identity) -> AsyncIterator[list[Peer]]:
             link.abort()
 
 
-async def supply(link: Link, reader: Reader, *, is_stuck: bool) -> None:
+async def supply(link: Link, reader: Reader, unloads: list[Event], *, is_stuck: bool) -> None:
     with suppress(StoreError):
         outline = await reader.outline()
-        link.send(Summary(outline.own[1:], outline.last, is_stuck))
+        link.send(Summary(outline.own[1:], outline.last, is_stuck, unloads))
         while True:
             records, floors = await reader.call(
                 partial(_page, reader.copy, await link.receive(_INDEX))

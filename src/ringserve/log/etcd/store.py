@@ -21,7 +21,7 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from ringserve.log.disk import Room
-from ringserve.log.election import POLL_S, Lead, Standby
+from ringserve.log.election import POLL_S, REST_S, STUCK_TURN_S, Lead
 from ringserve.log.errors import DamagedError, DeposedError, StoreError
 from ringserve.log.etcd import folders, peers, tail
 from ringserve.log.etcd.client import Client, NoAnswerError
@@ -47,9 +47,6 @@ REPORT_S = 1.0
 TRIM_S = 5.0
 INSPECT_S = 2.0
 RESIGN_S = 1.0
-STUCK_TURN_S = 30.0
-REST_S = 3.0
-"""A stuck loader may be cut off from one that leads. Between its turns, nodes can find that one."""
 NO_LOG = "etcd has no log; for a new cluster run `ringserve init`, or else `ringserve recover`"
 UPGRADE = "follow the upgrade steps of 0.11.0 in the changelog"
 NOT_UPGRADED = f"the store's data is still in PostgreSQL; {UPGRADE}"
@@ -79,7 +76,6 @@ class EtcdStore(Store):
         super().__init__(identity, state_dir)
         self._etcd = Etcd(url, identity.cluster.id)
         self._worker = Worker(self._etcd.close)
-        self._standby = Standby()
         self._follower = Follower(identity, self.reader, self._etcd, self._worker)
         self._has_old_store = (state_dir / OLD_STORE).exists()
         self._stuck = ""
@@ -124,7 +120,8 @@ class EtcdStore(Store):
 
     async def converse(self, link: Link) -> None:
         if link.peer.role == "loader":
-            await peers.supply(link, self.reader, is_stuck=bool(self._stuck))
+            is_stuck = bool(self._stuck) or self.is_down
+            await peers.supply(link, self.reader, await self.read_unloads(), is_stuck=is_stuck)
         else:
             await keep_idle(link)
 
@@ -171,7 +168,7 @@ class EtcdStore(Store):
         try:
             head = await self._worker.call(self._etcd.read_head)
         except StoreError as error:
-            self._standby.store_failed(clock.now())
+            self.standby.store_failed(clock.now())
             self._stuck = f"etcd has no quorum in reach ({error}); start its members"
             is_early = clock.now() < max(self._answered_at + GIVE_UP_S, self._rest_until)
             excuse = f"is waiting for its store: {self._stuck}" if is_early else ""
@@ -182,7 +179,7 @@ class EtcdStore(Store):
             async with peers.in_reach(self.identity) as others:
                 with suppress(StoreError):
                     self._latest = await self._follower.latest(others)
-                if any(not peer.is_stuck or peer.name < self.identity.name for peer in others):
+                if not peers.goes_first(self.identity.name, others):
                     return f"is waiting for its store: {self._stuck}"
         return excuse
 
@@ -192,7 +189,7 @@ class EtcdStore(Store):
 
     async def _follow_head(self, head: Head) -> str:
         lead = Lead(head.end.position.term, head.beat, head.holder)
-        is_free = self._standby.should_claim(clock.now(), lead)
+        is_free = self.standby.should_claim(clock.now(), lead)
         self._first_beat = head.beat if self._first_beat is None else self._first_beat
         try:
             stuck = await self._follower.catch_up(head)

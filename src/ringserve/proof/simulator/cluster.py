@@ -5,7 +5,7 @@ from pathlib import Path
 from random import Random
 
 from ringserve.loader.journal import handover
-from ringserve.loader.journal.records import Noted, Record, TermBegan
+from ringserve.loader.journal.records import Noted, Record
 from ringserve.loader.journal.state import State
 from ringserve.log.holders import LOADER
 from ringserve.proof.history import StageProcess, UnloadCommand
@@ -55,13 +55,19 @@ class Cluster:
             self.start_agent(name, name, Disk())
         self.operator = Operator(site, list(self.agents))
         self.lost_unloads: set[UnloadCommand] = set()
-        self.store.on_write += self._find_unload, self._note_delays
+        self.store.on_write.append(self._find_unload)
+        self.store.on_asked.append(self._note_delays)
+        self.store.on_handed.append(self._end_delay)
 
-    def _note_delays(self, record: Record) -> None:
-        """A new leader cannot know of an unload with no copy that only another loader remembers."""
-        if isinstance(record, TermBegan):
-            alone = self._pending() - {e.generation for e in self.store.pending[record.loader]}
-            self.lost_unloads |= self._unremembered(lambda each: each.generation in alone)
+    def _note_delays(self, heard: list[str]) -> None:
+        """No new leader can know of an unload that only a loader out of its reach remembers."""
+        alone = self._pending() - {e.generation for name in heard for e in self.store.pending[name]}
+        self.lost_unloads |= self._unremembered(lambda each: each.generation in alone)
+
+    def _end_delay(self, generation: int, began_at: float, answer: Answer) -> None:
+        """From its handover on, a delayed unload is judged like any other."""
+        if any(each.generation == generation for each in self.lost_unloads):
+            self.operator.note_unload(generation, began_at, answer)
 
     def _pending(self) -> set[int | None]:
         return {event.generation for events in self.store.pending.values() for event in events}

@@ -363,8 +363,7 @@ class Faults:
             del self._site.stages[stage.listed]
         self._site.list_processes()
         self._start_agent(old.name, f"{old.name}-{next(self._site.numbers)}", Disk())
-        self._hurt_copy(holder := f"agent {old.name}")
-        old.on_death[lambda _: self._cluster.store.lose_former(holder, old.machine)] = None
+        self._hurt_copy(f"agent {old.name}")
 
         def undo() -> None:
             wake()

@@ -13,6 +13,7 @@ from ringserve.loader.journal.records import MoveBegan
 from ringserve.loader.journal.state import State
 from ringserve.loader.shell import HOLDERS_S
 from ringserve.log.election import POLL_S, Lead, Standby
+from ringserve.log.etcd.peers import GREET_S
 from ringserve.log.holders import LOADER
 from ringserve.log.records import Record, Stream
 from ringserve.log.writer import Append
@@ -63,11 +64,13 @@ class Loader(Process):
                 if handover.confirms(reply) and event in self._store.pending[self.machine]:
                     self.world.reached["unload handed to the leader"] += 1
                     self._store.pending[self.machine].remove(event)
+                    for notify in self._store.on_handed:
+                        notify(unload.generation, began_at, reply)
 
         if self._handing:
             self._handing.give_up_if_silent(SILENT_S)
         elif not self._turn and (due := handover.due(pending)):
-            event, unload = next(iter(due.items()))
+            (event, unload), began_at = next(iter(due.items())), self.world.now
             hello = site.hello("loader", self.machine, 0, "operator")
             dialler: Dialler = Dialler(
                 site.network, self, site.loaders, hello,
@@ -148,7 +151,27 @@ class Loader(Process):
             leader.halt("most copies of its log were lost")
         self._has_given_up = self._has_confirmed = log.gives_up = False
         leader.repeat(store.pending[self.machine])
+        self.log.spawn(self._ask_loaders(leader))
         yield from self._bind_keys(leader)
+
+    def _ask_loaders(self, leader: core.Loader) -> Task:
+        """As `Store.ask_loaders`, which waits a moment for those that do not answer."""
+        network, store = self._site.network, self._store
+        others = [name for name in self._site.loaders if name != self.machine]
+        alive = {name: each for name in others if (each := network.listeners[name][0]).alive}
+        heard = [
+            name
+            for name, each in alive.items()
+            if network.passes(self.machine, name) and network.passes(name, self.machine)
+            if not each.pauses
+        ]
+        unloads = [event for name in heard for event in store.pending[name]]
+        for notify in store.on_asked:
+            notify([self.machine, *heard])
+        leader.awaits_loaders, until = True, self.clock + GREET_S * (len(heard) < len(alive))
+        yield lambda: self.clock >= until
+        self.world.reached["unload taken from another loader"] += len(handover.due(unloads))
+        leader.heard_loaders(unloads)
 
     def _bind_keys(self, leader: core.Loader) -> Task:
         batches = [msgspec.msgpack.decode(each.payload, type=Batch) for each in self.read("keys")]
@@ -174,9 +197,7 @@ class Loader(Process):
 
     def _accept(self, end: End, hello: Hello) -> bool:
         if hello.purpose == "copy":
-            if is_wanted := bool(self._turn) or not self._is_shared:
-                self.log.accept(end, hello)
-            return is_wanted
+            return (bool(self._turn) or not self._is_shared) and self.log.accept(end, hello)
         leader = self.core
         if leader is None or leader.objection(self.clock, hello):
             return False

@@ -90,15 +90,18 @@ class Lone:
             last = each.record
         return records
 
-    def accept(self, end: End, hello: Hello) -> None:
-        name = f"{hello.role} {hello.name}"
+    def accept(self, end: End, hello: Hello) -> bool:
+        name, machine = f"{hello.role} {hello.name}", end.other.process.machine
+        if not self.peers.admits(name, machine, self._loader.clock):
+            return False
         if name in self.links:
             self.links[name].drop()
         self.links[name] = end
-        self.peers.link(name, end.other.process.machine, self._loader.clock)
+        self.peers.link(name, machine, self._loader.clock, place=machine)
         end.on_message = partial(self._advance, self.peers[name])
         end.on_close = lambda: (self.links.pop(name), self.peers.pop(name))
         self._advance()
+        return True
 
     def _advance(
         self, peer: Peer | None = None, said: Answer | None = None, *, reviews: bool = False

@@ -271,6 +271,12 @@ class Operator(Process):
 
         self.insist(say.Abort(number), ended)
 
+    def note_unload(self, generation: int, began_at: float, answer: say.Answer) -> None:
+        """Record an unload that a loader has repeated."""
+        loads = [each for each in self._site.saved.values() if each.generation == generation]
+        for load in loads[-1:]:
+            self._unloaded(load, began_at, answer)
+
     def _unloaded(self, load: Load, began_at: float, answer: say.Answer) -> None:
         world, site, generation = self.world, self._site, load.generation
         hosts = answer.unconfirmed_hosts if isinstance(answer, say.Unloaded) else ()

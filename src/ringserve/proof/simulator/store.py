@@ -24,7 +24,7 @@ from ringserve.proof.simulator.world import Action, Process
 from ringserve.protocol.cluster import Role
 from ringserve.protocol.control import BY_LOADER, Load
 from ringserve.protocol.marks import Mark
-from ringserve.protocol.operator import Event
+from ringserve.protocol.operator import Answer, Event
 
 Snapshot = tuple[tuple[Record, ...], dict[str, Image]]
 """The confirmed records at one instant, and each machine's disk."""
@@ -68,6 +68,10 @@ class Store:
         """When the newest confirmed entry first reached the loader's disk."""
         self._first_written_at: dict[bytes, float] = {}
         self.on_loss: list[Action] = []
+        self.on_asked: list[Callable[[list[str]], object]] = []
+        """Called with the loaders whose `pending` a new leader has."""
+        self.on_handed: list[Callable[[int, float, Answer], object]] = []
+        """Called with a generation whose unload a standby has passed on, when, and the answer."""
         self._hurt: dict[str, int] = {}
         """The holders whose copies are old or empty, and the log's length at the time."""
         first = Record().followed_by(0, "log", b"")
@@ -160,11 +164,6 @@ class Store:
             self._went_to_first = image is self.first_image
         if image:
             self.copy_of(holder).image = image
-
-    def lose_former(self, holder: str, machine: str) -> None:
-        """If a name's former machine has taken later records, it leaves the name an old copy."""
-        if self.disks[machine].extent().last > self.copy_of(holder).extent().last:
-            self.hurt(holder)
 
     def unsound(self) -> list[str]:
         """The holders whose copies have yet to catch up."""
