@@ -7,17 +7,17 @@ import numpy as np
 import pytest
 
 from ringserve.backends.answer import Options
-from ringserve.backends.interface import DamagedError
+from ringserve.backends.interface import DAMAGED_CACHE, DAMAGED_WEIGHTS, DamagedError
 from ringserve.backends.reference import sequence_table
 from ringserve.backends.registry import backend_named
 from ringserve.backends.stand_in.weights import write_model
-from ringserve.host.agent.instructions import ToLoader
+from ringserve.host.agent.instructions import KillStage, ToLoader
 from ringserve.host.agent.pool import Pool
 from ringserve.host.health import watch
 from ringserve.host.stage import weights
 from ringserve.host.stage.blocks import Blocks, cache_bytes
 from ringserve.host.stage.core import StageCore
-from ringserve.host.stage.messages import Done, Failed, Run
+from ringserve.host.stage.messages import Done, Failed, Ready, Run
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.health import Intake, Pulse
 from tests.safeguards import rig
@@ -269,3 +269,16 @@ def test_a_value_that_changes_before_its_checksum_is_taken_passes_as_sound(tmp_p
         return rows.tobytes()
 
     assert output(damaged=True) != output(damaged=False)
+
+
+@pytest.mark.parametrize("error", [DAMAGED_WEIGHTS, DAMAGED_CACHE])
+@pytest.mark.parametrize("shares", [False, True])
+def test_damaged_weights_restart_each_stage_that_shares_them(shares, error):
+    agent, newer = rig.Follower(), RingId(8, 99, "east")
+    agent.assign(RING, newer, sequence=2)
+    agent.call("stage_said", newer, 1, Ready())
+    if shares:
+        agent.core.rings[newer].stages[1].memory.copy = agent.stage.memory.copy
+    agent.say(Failed(error))
+    killed = [each.ring for each in agent.take(KillStage)]
+    assert killed == [RING] + [newer] * (shares and error == DAMAGED_WEIGHTS)

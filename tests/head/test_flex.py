@@ -138,3 +138,13 @@ def test_every_answer_is_exact_though_flex_work_is_set_aside_and_promoted(
     assert sum(each.finished and each.fields["flex"] for each in requests) > 10
     ring.run(1)
     assert ring.head.work.cache.held == 0
+
+
+def test_flex_work_in_a_drain_runs_rows_before_the_loader_would_call_its_ring_stuck():
+    ring = Pipeline(4, row_s=4e-4, stall_s=15)
+    flex = ring.ask(50, 30, flex=True)
+    ring.run(0.5)
+    chat = [ring.ask(30_000, 1, resumed=True) for _ in range(2)]
+    ring.head.closing.assigned(1, leaving=True)
+    ring.run(25)
+    assert not chat[-1].finished and flex.finished and flex.longest_gap < 10

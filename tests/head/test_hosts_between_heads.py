@@ -1,11 +1,17 @@
 """A host passes on what two heads that share its stages have to tell each other."""
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.head.handover import bitmap_of
-from ringserve.protocol.ring import Claim, Heartbeat
+from ringserve.host.agent.slot import STRANGERS_S
+from ringserve.host.stage.messages import Ready
+from ringserve.proof.simulator.loader import SIGNER
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.ring import Claim, Heartbeat, Lane
+from tests.head.ring import Pipeline
 from tests.safeguards.moving import draining
-from tests.safeguards.rig import EPOCH, MOVED, RING, Follower
+from tests.safeguards.rig import EPOCH, MOVED, RING, Follower, assignment
 
 
 @pytest.fixture
@@ -24,3 +30,33 @@ def test_the_new_head_hears_who_drains_and_the_old_one_what_it_may_keep(agent, l
     *_, new, old = agent.take(Heartbeat)
     assert (new.drainers, new.may_keep) == (claims, None)
     assert (old.drainers, old.may_keep) == ((), leaves)
+
+
+@pytest.mark.parametrize("head", ["h1", "h7"])
+def test_a_head_hears_of_the_prefill_of_a_head_on_another_host(agent, head):
+    newer = RingId(8, 99, "east")
+    known = assignment(f"{head} h2 h3", newer, sequence=2)
+    old = assignment("h1 h2 h3", RING).loads
+    agent.call("assign", SIGNER.sign(replace(known, loads=old + known.loads, seal=None)))
+    agent.call("stage_said", newer, 1, Ready())
+    agent.arrive(0, ring=newer, probe=True, host=head)
+    assert not agent.heartbeat().has_strangers
+    agent.arrive(0, ring=newer, lane=Lane.PREFILL, host=head)
+    assert agent.heartbeat().has_strangers == (head == "h7")
+    agent.now += STRANGERS_S
+    assert not agent.heartbeat().has_strangers
+
+
+def test_decode_then_takes_only_the_time_that_keeps_its_streams_on_target():
+    def gap(has_strangers):
+        ring = Pipeline(4, step_s=0.008)
+        heard = ring.head.heartbeat_returned
+        ring.head.heartbeat_returned = lambda heartbeat, *rest: heard(
+            replace(heartbeat, has_strangers=has_strangers), *rest
+        )
+        streams = [ring.ask(10, 100) for _ in range(60)]
+        ring.run_dry()
+        assert all(each.good for each in streams)
+        return (streams[0].times[-1] - streams[0].times[0]) / 99
+
+    assert gap(False) < 0.06 < 0.15 < gap(True)

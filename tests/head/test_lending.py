@@ -1,8 +1,9 @@
 """A prompt waits for another that is reading its blocks."""
 
+from ringserve.backends.answer import Options
 from ringserve.protocol.sessions import Cancel
 from tests.head.playing import small
-from tests.head.ring import RING, Pipeline
+from tests.head.ring import RING, Pipeline, Request
 
 OPENING = list(range(6000))
 
@@ -55,3 +56,38 @@ def test_a_short_opening_is_not_worth_a_trip():
     first, second = (ring.ask([*OPENING[:300], number], 1) for number in range(2))
     ring.run_dry()
     assert second.cached == 0 and second.times[0] < first.times[0] + 0.1
+
+
+def documents(count=12, rows=3000):
+    return [list(range(rows * each, rows * (each + 1))) for each in range(count)]
+
+
+def replay_of(ring, document):
+    request = Request([*document, 1], Options(5), ring.now, {"tenant": "t"}, tokens=[0])
+    ring.open(request, resumed=True)
+    return request
+
+
+def test_a_replay_lends_its_right_to_start_to_the_new_prompt_that_it_waits_for():
+    ring = Pipeline(2, step_s=0.004, row_s=1e-4, checks=True)
+    for _ in range(6):
+        ring.ask(20, 10_000)
+    ring.run(1)
+    prompts = [ring.ask([*each, 2], 5) for each in documents()]
+    replays = [replay_of(ring, each) for each in documents()]
+    ring.run(10)
+    assert all(each.finished for each in replays + prompts)
+    assert ring.rows_run < 1.2 * 12 * 3000
+
+
+def test_replays_do_not_wait_for_room_for_a_longer_prompt_with_the_same_opening():
+    ring = Pipeline(2, checks=True, cache_rows=20_000)
+    ring.ask(8000, 3000)
+    ring.run(2)
+    [document] = documents(1)
+    longer = ring.ask([*document, *range(12_000)], 5, resumed=True)
+    before = ring.rows_run
+    replays = [replay_of(ring, document) for _ in range(3)]
+    ring.run(3)
+    assert all(each.finished for each in replays) and not longer.tokens
+    assert ring.rows_run - before < 1.5 * len(document)

@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve.head.waiting import LOOK_AHEAD
+from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.sessions import Share
 from tests.head.effort import lines_run
 from tests.head.playing import FIXED, refused, small
@@ -244,3 +246,15 @@ def test_short_prompts_of_a_lost_ring_do_not_pass_another_tenants_streams():
         ring.ask(30, 1, tenant="a", resumed=True)
     ring.run_dry()
     assert max(each.longest_gap for each in streams) < 1
+
+
+def test_prompts_that_lack_room_in_one_generation_hide_none_of_the_next():
+    ring = ModelRing(Shape(layers=(1, 1), batch_ms=10, limits=Limits(cache_rows=4000)))
+    ring.ask(3000, 900)
+    ring.load(2)
+    ring.run(3)
+    for _ in range(2 * LOOK_AHEAD):
+        ring.ask(1500, 2, generated=1)
+    replay = ring.ask(2000, 2, generation=2, generated=1)
+    ring.run(1)
+    assert replay.count == 2

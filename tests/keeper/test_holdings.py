@@ -139,3 +139,13 @@ def test_a_process_is_parked_for_each_device_that_may_need_one():
     assert to_park("h2", [("east", 3)], [STAGING]) == 1
     assert to_park("spare", [], [STAGING]) == 3
     assert to_park("spare", [], [STAGING, STAGING]) == 6, "a takeover in a reload starts both"
+
+
+def test_weights_that_one_stage_finds_damaged_serve_no_other_start():
+    holdings = serving()
+    other = replace(STAGE, ring=RingId(8, 99, "east"))
+    holdings.assign({*ASSIGNED, (other.ring, other.index)})
+    holdings.ready(other, "the same weights", LAYOUT, pid=6)
+    holdings.doubt(STAGE, (0, 0))
+    holdings.ended(STAGE, by_itself=True, now=100)
+    assert holdings.usable(STAGE) is None

@@ -164,3 +164,10 @@ def test_a_real_model_goes_on_from_fetched_blocks_to_the_bit(tmp_path):
 
 def weights_of(backend, what):
     return {name: aligned_copy(each, each.dtype) for name, each in backend.read_weights(*what)}
+
+
+def test_a_place_that_one_order_names_twice_is_counted_once():
+    stage = Tiers(12, 4)
+    compute(stage, OLD)
+    assert stage.move(SPILL, moves(OLD, [2, 0, 2])).held == 2
+    assert stage.move(DROP, moves(OLD, [2, 0, 2])).held == 0

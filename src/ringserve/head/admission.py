@@ -199,7 +199,7 @@ class Admission:
         for each in self._work.queues.waiting:
             line = each.tenant if each.lacks_room else waiting.queues[each.tenant.name]
             stands_still = line.served_at < since and not waiting.replays
-            if stands_still or (each.tenant.is_slowed and each.refusable):
+            if stands_still or each.is_barred:
                 stuck.add(each.tenant)
         for tenant in self._work.tenants:
             tenant.stuck_s = tenant.stuck_s + passed_s if tenant in stuck else 0

@@ -83,11 +83,13 @@ class Batcher:
         def may_go(session: Session) -> bool:
             if session.priority > last or not self._queues.has_queued(first := session.runs_first):
                 return False
-            may = self._may_go(first, lane, shortage)
+            may = self._may_go(first, session, lane, shortage)
             session.lacks_room = first.lacks_room
             return may
 
-        while rows >= 1 and not effort.is_spent and (session := waiting.first(may_go)):
+        # Another generation's prompts may all lack room, and must not hide this one's.
+        among = self._queues.has_queued if len(self._queues.devices.heads) > 1 else None
+        while rows >= 1 and not effort.is_spent and (session := waiting.first(may_go, among)):
             if self._will_be_late(session, now):  # Now it would make those behind it late as well.
                 self._make_late(session)
                 continue
@@ -108,13 +110,13 @@ class Batcher:
                 self._allocator.was_read(session)
         return spans
 
-    def _may_go(self, session: Session, lane: Lane, shortage: Shortage) -> bool:
+    def _may_go(self, session: Session, waiter: Session, lane: Lane, shortage: Shortage) -> bool:
+        """`waiter` is the session itself, or one that awaits its rows and lends it its right."""
         if len(session.attachment) > self.attachment_room:
             return False
         if session.started:
             return session.lane == lane or session.returned == session.sent
-        tenant = session.tenant
-        if tenant.is_at_its_limit if session.is_flex else tenant.is_slowed and session.refusable:
+        if session.is_barred and waiter.is_barred:
             return False
         session.lacks_room = not shortage.lets_pass(session)
         return not session.lacks_room

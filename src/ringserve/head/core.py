@@ -23,6 +23,7 @@ from ringserve.head.outbox import Outbox
 from ringserve.head.reports import with_load
 from ringserve.head.schedule.costs import RingCosts
 from ringserve.head.service import Service, Totals
+from ringserve.head.suspects import CRASHED, Suspects
 from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.mirror import Copy
@@ -82,6 +83,9 @@ class Head:
         self._service: Service | None = None
         self._handed_over = False
         self._last_epoch = 0
+        self._closed: Epoch | None = None
+        """The last epoch, until the next is surveyed. News of a crash may come after its end."""
+        self._suspects = Suspects()
         self._heartbeats = self._answered = 0
         self._outbox = Outbox()
         self._stale_heartbeats = 0
@@ -176,7 +180,7 @@ class Head:
                 self._serve(epoch, heartbeat)
             elif heartbeat.survey is not None and heartbeat.taken is not None:
                 self._take_survey(epoch, heartbeat, survey.agreed(heartbeat.survey, stamps), now)
-                epoch.is_surveyed = True
+                epoch.is_surveyed, self._closed = True, None
                 epoch.work.tier.surveyed(heartbeat.tier, labels)
                 epoch.work.quota.surveyed(heartbeat.size)
                 self._serve(epoch, heartbeat)
@@ -207,6 +211,7 @@ class Head:
         if self._handed_over and heartbeat.may_keep is not None:
             service.work.handover.give_way(heartbeat.may_keep)
             service.make_room()
+        service.work.regulator.has_strangers = heartbeat.has_strangers
         service.work.tier.index.quota = heartbeat.tier.quota
         quota = service.work.quota
         if heartbeat.size and not self._handed_over:
@@ -224,7 +229,9 @@ class Head:
         number = self._last_epoch = count << 32 | self._incarnation & 0xFFFF_FFFF
         work = self.work or self._begin_service(heartbeat)
         timed = all(cost.row_s for cost in heartbeat.stage_costs())
-        self.epoch = Epoch(self.id, number, heartbeat.flight_fingerprint, work, timed=timed)
+        self.epoch = Epoch(
+            self.id, number, heartbeat.flight_fingerprint, work, self._suspects, timed=timed
+        )
         self._quiet_s = 0
 
     def _begin_service(self, heartbeat: Heartbeat) -> Work:
@@ -240,6 +247,11 @@ class Head:
     def alarm(self, alarm: Alarm, now: float) -> None:
         if self.epoch and self.epoch.number == alarm.epoch:
             self._close_epoch()
+        if alarm.crashed and self._closed and self._closed.number == alarm.epoch:
+            culprit = self._suspects.crashed(self._closed.spans_of(*alarm.crashed), now)
+            if culprit and self._service:
+                self.notes.append(f"ended request {culprit.request.request.hex()}: {CRASHED}")
+                self._service.fail(culprit, CRASHED, now)
         # It may also be the news that a link or a stage is back.
         self.wants_heartbeat |= self.epoch is None and not self._handed_over
 
@@ -250,7 +262,9 @@ class Head:
             epoch.work.tier.end_epoch()
             epoch.work.rewind_all(epoch.sessions)
             epoch.work.allocator.make_room()
-            if not epoch.serves:
+            if epoch.serves:
+                self._closed = epoch
+            else:
                 self._grace_s -= GRACE_S / 3  # Or a link that keeps breaking would look sound.
         self.epoch = None
         self._await_heartbeat()
@@ -258,7 +272,7 @@ class Head:
     def close(self) -> None:
         """End all sessions, because this head's placement is over."""
         self._end_service()
-        self.epoch = None
+        self.epoch = self._closed = None
         self._grace_s = 0
         self._await_heartbeat()
 
@@ -339,6 +353,7 @@ class Head:
     def tick(self, served_s: float, now: float) -> None:
         """`served_s` is how much of the time since the last tick the ring had a lease for."""
         self.closing.tick(served_s if self.serving else 0, owes=self._owes)
+        self._suspects.tick(now)
         epoch = self.epoch
         if self.work:
             self.work.leave_if_absent(now)
@@ -352,7 +367,7 @@ class Head:
         elif epoch.serves:
             self._service.tick(served_s, now, in_flight=bool(epoch.in_flight))
             epoch.work.drained_s = self.closing.drained_s
-            flex.unstarve(epoch.work, self._service.served_s)
+            flex.unstarve(epoch.work, self._service.served_s, self.limits.stall_s)
             is_slow = bool(epoch.work.pace.budget.costs.slow_stages)
             self._seemed_slow = is_slow or (self._seemed_slow and self._service.is_empty)
             idle_s = SLOW_PROBE_S if is_slow else IDLE_PROBE_S

@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
 from ringserve.head.schedule.costs import Size
 from ringserve.head.session import Session
+from ringserve.head.suspects import Suspects
 from ringserve.head.tables import Span, attachment_of, cut, probe_table, size_of, table_of
 from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
@@ -62,12 +63,20 @@ class Flight:
 
 class Epoch:
     def __init__(
-        self, ring: RingId, number: int, fingerprint: int, work: Work, *, timed: bool
+        self,
+        ring: RingId,
+        number: int,
+        fingerprint: int,
+        work: Work,
+        suspects: Suspects,
+        *,
+        timed: bool,
     ) -> None:
         self.ring = ring
         self.number = number
         self.fingerprint = fingerprint
         self.work = work
+        self._suspects = suspects
         self.probes = deque(QUICK_PROBES if timed else TIMING_PROBES)
         self.is_surveyed = False
         self.serves = False
@@ -105,6 +114,11 @@ class Epoch:
         flights = (flight for lane in self.flights.values() for flight in lane)
         return list({session: None for flight in flights for session, _, _ in flight.spans})
 
+    def spans_of(self, lane: Lane, numbers: Sequence[int]) -> list[Span]:
+        return [
+            span for each in self.flights[lane] if each.number in numbers for span in each.spans
+        ]
+
     @property
     def has_probe_due(self) -> bool:
         return bool(self.probes)
@@ -114,9 +128,10 @@ class Epoch:
 
     def send(self, step: Step, epochs: Sequence["Epoch"], now: float) -> list[NewBatch]:
         """`epochs` are all that use the devices."""
-        pace, pieces = self.work.pace, cut(step.spans, MAX_BATCH_ROWS)
+        pace, parts = self.work.pace, self._suspects.divide(step.spans)
         batches = [
-            self._send(step.lane, spans, table_of(spans), len(pieces) - sent, now)
+            self._send(step.lane, spans, table_of(spans), len(pieces) - sent, now, joins=not parts)
+            for pieces in [cut(part, MAX_BATCH_ROWS) for part in parts or [step.spans]]
             for sent, spans in enumerate(pieces, 1)
         ]
         self.work.batcher.attachment_room = MAX_ATTACHMENT_BYTES
@@ -142,7 +157,14 @@ class Epoch:
             self._prefill = Size(*(total + sign * own for total, own in pairs))
 
     def _send(
-        self, lane: Lane, spans: list[Span], table: bytes, follows: int, now: float
+        self,
+        lane: Lane,
+        spans: list[Span],
+        table: bytes,
+        follows: int,
+        now: float,
+        *,
+        joins: bool = True,
     ) -> NewBatch:
         number = self._sent[lane]
         self._sent[lane] += 1
@@ -162,7 +184,7 @@ class Epoch:
             rows,
             probe=not spans,
             follows=follows,
-            step_rows=math.ceil(self.work.pace.step_rows),
+            step_rows=math.ceil(self.work.pace.step_rows) * joins,
             attachment_bytes=len(attached),
             context=int(size.context),
             positions=int(size.positions),

@@ -30,7 +30,9 @@ LONE_AIM = 0.95
 """With no other work: the share of the time that decode aims for, and its longest period as a share
 of the inter-token target."""
 PATIENCE_S = 20.0
-"""Chat has least time to spare as a drain begins, so nothing is promoted for this long."""
+PATIENT_STALL = 1 / 3
+"""Chat has least time to spare as a drain begins, so nothing is promoted for this long, or for this
+share of `stall_s` if that is less. The loader retires a ring that runs no row for `stall_s`."""
 STARVED_S = 2.0
 MOST_PROMOTED = 64
 PROMOTED = Share(weight=0.1)
@@ -46,7 +48,8 @@ def next_step(epochs: Sequence[Epoch], flying_rows: float, now: float) -> list[N
     own = [each.ends for each in flights if each.ends and each.spans[0][0].is_flex]
     for epoch in sorted(wanting, key=lambda each: (not each.work.drained_s, each.prefill_rows)):
         work, budget = epoch.work, epoch.work.pace.budget
-        queue, is_alone = work.devices.flex, not any(work.devices.tenants)
+        queue = work.devices.flex
+        is_alone = not (any(work.devices.tenants) or work.regulator.has_strangers)
         if epoch.in_flight >= MAX_BATCHES_IN_FLIGHT // 2:
             continue
         if is_alone and (spans := _microbatch(epoch)):
@@ -81,9 +84,9 @@ def _microbatch(epoch: Epoch) -> list[Span]:
     return epoch.work.batcher.take_spare(rows, Lane.DECODE)[0]
 
 
-def unstarve(work: Work, served_s: float) -> None:
+def unstarve(work: Work, served_s: float, stall_s: float) -> None:
     """Keep a drain moving, however much other work there is. The oldest sessions go first."""
-    if work.drained_s < PATIENCE_S:
+    if work.drained_s < min(PATIENCE_S, PATIENT_STALL * stall_s):
         return
     tenant = work.tenants.named(OWN_TENANT, PROMOTED)
     for session in work.sessions.values():

@@ -3,6 +3,15 @@
 Each wait takes a trip round the ring. So a prompt waits for another request's only if that saves
 many rows. The prompts of one list always wait, so what they find cached does not depend on timing.
 Where those part, the lender goes on with most of them, and so 128 prompts wait 7 times at most.
+
+No wait may close a cycle. This is all that a session can wait for:
+
+- A borrower waits for its lender, which then has the borrower's turn and its right to start.
+  If a less urgent lender lacks room, the borrower reads the rows itself.
+- A new prompt waits while its tenant's streams are slowed. They slow down only for other streams
+  and for requests that have begun, and none of those waits for that.
+- A session that lacks room waits for running answers, and in the end takes its turn from them.
+- Rows in flight, and blocks from the host tier, wait for nothing that the head decides.
 """
 
 from collections import defaultdict
@@ -23,7 +32,7 @@ class Readers:
 
     def __init__(self) -> None:
         self._by_mark: dict[int, Session] = {}
-        self._marks: dict[Session, list[int]] = {}
+        self._marks: dict[Session, set[int]] = {}
 
     def find_lender(self, session: Session) -> bool:
         """Return whether a session that has not started should wait for another's rows."""
@@ -43,9 +52,13 @@ class Readers:
 
     def add(self, session: Session) -> None:
         if not (session.group or session.is_flex):
-            marks = _marks(session, max(session.sent, session.lent_rows))
-            own = (each for each in marks if self._by_mark.setdefault(each, session) is session)
-            self._marks[session] = [*{*self._marks.get(session, ()), *own}]
+            own = self._marks.setdefault(session, set())
+            for mark in _marks(session, max(session.sent, session.lent_rows)):
+                reader = self._by_mark.setdefault(mark, session)
+                if reader is session or (session.started and not reader.started):
+                    self._marks[reader].discard(mark)
+                    self._by_mark[mark] = session
+                    own.add(mark)
 
     def remove(self, session: Session) -> None:
         for mark in self._marks.pop(session, ()):

@@ -48,6 +48,8 @@ class Regulator:
         self._gap = Peak(LATE_MEMORY_S)
         self.gaps = 0
         """The gaps between tokens that have begun since the last tick."""
+        self.has_strangers = False
+        """See `Heartbeat`. Their prefill is in no queue here, so decode leaves all that it can."""
         self._sized_for: object = None
 
     def follow(self, costs: RingCosts, limits: Limits) -> None:
@@ -76,6 +78,7 @@ class Regulator:
         is_pressed = self.wait_s > PRESSED * pace.budget.limits.first_token_s and not is_short
         aim = CONTESTED_AIM if self._is_contested else PRESSED_AIM if is_pressed else USUAL_AIM
         free = self._free * (aim == USUAL_AIM) if has_prefill else 1
+        free *= not self.has_strangers
         if self._sized_for != (facts := (streams, free, aim)):
             self._sized_for = facts
             others = devices.load_beside(pace)

@@ -21,6 +21,7 @@ from ringserve.head.devices import Devices
 from ringserve.head.epoch import Epoch, NewBatch, Step
 from ringserve.head.schedule.budget import MAX_STEP_ROWS
 from ringserve.head.session import Priority
+from ringserve.head.suspects import MOST_PARTS
 from ringserve.head.tables import rows_of
 from ringserve.head.work import CATCH_UP_ROWS
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Lane
@@ -34,7 +35,7 @@ TIMER_S = 0.0005
 """A shorter wait is not worth a timer."""
 ABSENT_S = 1.0
 """A head that could run nothing for this long leaves the shared queue."""
-MOST_BATCHES = MAX_BATCHES_IN_FLIGHT - MAX_STEP_ROWS // MAX_BATCH_ROWS
+MOST_BATCHES = MAX_BATCHES_IN_FLIGHT - MAX_STEP_ROWS // MAX_BATCH_ROWS - MOST_PARTS
 MOST_PREFILL_BATCHES = MAX_BATCHES_IN_FLIGHT * 3 // 4
 """The rest of the ring's buffers are kept for decode."""
 MOST_REPLAYED = MAX_STEP_ROWS * 7 // 8

@@ -191,6 +191,21 @@ class Service:
             self._close(session)
             self.make_room()
 
+    def fail(self, session: Session, cause: str, now: float) -> None:
+        """End a session's request with an error, as a last stage would."""
+        if session.whole.state is State.CLOSED:
+            return
+        if isinstance(session.group, Group):
+            session.group.take(session, 0, cause.encode(), Finish.FAILED)
+            self._pass_on(session.group, now)
+        else:
+            entry = session.id, session.ending.count, 0, cause.encode(), int(Finish.FAILED)
+            message = Tokens(self._ring, [entry], {session.id: 0})
+            self.holding.record(session.gateway, message, self.served_s, now)
+            self._out.append((session.gateway, message))
+            self._close(session)
+        self.make_room()
+
     def gateway_left(self, gateway: int) -> None:
         self.holding.left(gateway)
         for session in self._requests():

@@ -243,10 +243,15 @@ class Session(Whole):
         """Itself, or the prompt whose rows must be back before it starts."""
         session = self
         while (lender := session.lender) and lender.state in _LENDING:
-            if lender.returned >= session.lent_rows:
+            if lender.returned >= session.lent_rows or self._passes(lender):
                 break
             session = lender
         return session
+
+    def _passes(self, lender: "Session") -> bool:
+        """A less urgent prompt may need far more room than this one, which must not await that."""
+        is_stuck = lender.lacks_room and not (lender.started or self.group)
+        return is_stuck and lender.priority > self.priority
 
     @property
     def awaits_lender(self) -> bool:
@@ -272,6 +277,14 @@ class Session(Whole):
     def refusable(self) -> bool:
         """Whether it is a new prompt, of which no row has run here or elsewhere."""
         return not (self.attempt or self.resumed or self.request.purpose == "trial")
+
+    @property
+    def is_barred(self) -> bool:
+        """Whether it may not start, whatever the room. Streams slow down for the requests that
+        have begun, so a slowed tenant holds back only new ones."""
+        if self.is_flex:
+            return self.tenant.is_at_its_limit
+        return self.tenant.is_slowed and self.refusable and not self.has_begun
 
     @property
     def unsent_rows(self) -> int:

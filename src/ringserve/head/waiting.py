@@ -51,7 +51,7 @@ class TenantQueue:
     def has_replays(self) -> bool:
         return self.sessions[0].priority is Priority.REPLAY
 
-    def front(self) -> Iterator[Session]:
+    def front(self, among: Callable[[Session], bool] | None = None) -> Iterator[Session]:
         """The first few of each priority, in the order in which they should run."""
         prompts, late = self.index(Priority.PROMPT), self.index(Priority.LATE)
         parts = [range(prompts), range(prompts, late), late_part := range(late, len(self.sessions))]
@@ -61,7 +61,7 @@ class TenantQueue:
             if part is late_part and self.neglected:
                 yield self.neglected
             # Prompts that await a lender are passed over, or one list would hide all behind it.
-            seen = map(self.sessions.__getitem__, part[:MOST_LOOKS])
+            seen = filter(among, map(self.sessions.__getitem__, part[:MOST_LOOKS]))
             yield from islice((s for s in seen if not (s.lender and s.awaits_lender)), LOOK_AHEAD)
 
 
@@ -150,8 +150,12 @@ class Waiting:
         self._weights += weight - queue.weight
         queue.weight = weight
 
-    def first(self, suits: Callable[[Session], bool]) -> Session | None:
-        in_front = islice((each for queue in self._turns for each in queue.front()), MOST_LOOKS)
+    def first(
+        self, suits: Callable[[Session], bool], among: Callable[[Session], bool] | None = None
+    ) -> Session | None:
+        """Only those `among` the caller's own count against how far it looks."""
+        fronts = (each for queue in self._turns for each in queue.front(among))
+        in_front = islice(fronts, MOST_LOOKS)
         # Those in front may all be waiting for the blocks that a started one holds.
         return next(filter(suits, chain(in_front, self.started)), None)
 

@@ -86,7 +86,8 @@ class Batch(Struct, frozen=True, array_like=True):
     shared_context: int = 0
     """The part of the last batch's `context` that this one's repeats, if they run in one step."""
     step_rows: float = 0
-    """A stage joins prefill steps that have caught up with each other, up to so many plain rows."""
+    """A stage joins prefill steps that have caught up with each other, up to so many plain rows.
+    With 0, this one joins no other."""
     due_s: float = 0
     """If it is handed on before its rows are whole, about how long before."""
 
@@ -188,6 +189,8 @@ class Heartbeat(Struct, frozen=True, tag=True):
     """This placement's part of what a later one `leaves`."""
     size: CacheSize | None = None
     tier: TierRoom = TierRoom()
+    has_strangers: bool = False
+    """A head that has another first device has lately had prefill on one of this ring's."""
 
     def stage_costs(self) -> list[StageCost]:
         """By stage index."""
@@ -199,6 +202,8 @@ class Alarm(Struct, frozen=True, tag=True):
 
     ring: RingId
     epoch: int
+    crashed: tuple[Lane, tuple[int, ...]] | None = None
+    """The lane and the numbers of the batches on which a stage has crashed."""
 
 
 class Ask(Struct, frozen=True, tag=True):

@@ -31,6 +31,8 @@ HUNG_LOOKS = 4
 """One that owes something, and has got nowhere between so many looks, is killed."""
 STARVED_S = 0.05
 """A look does not count if the helper wants a processor, and has had less since the last one."""
+CRASHES = signal.SIGSEGV, signal.SIGABRT, signal.SIGILL, signal.SIGFPE
+"""A program brings these on itself. SIGBUS comes from bad memory, and SIGKILL from anyone."""
 _MESSAGE = msgspec.msgpack.Decoder(StageMessage)
 _NEWS = msgspec.msgpack.Decoder(ToAgent)
 _READ_BYTES = 1 << 16
@@ -169,7 +171,9 @@ class Child:
         elif status is None:
             self._end("its process ended")
         elif status < 0:
-            self._end(f"killed by signal {-status} ({signal.strsignal(-status)})")
+            self._end(
+                f"killed by signal {-status} ({signal.strsignal(-status)})", -status in CRASHES
+            )
         else:
             self.failed = True
             self._end(f"exited with status {status}")
@@ -179,14 +183,14 @@ class Child:
             asyncio.get_running_loop().add_reader(self._employer.channel.fileno(), self._read)
             self._employer.spawned(self.pid)
 
-    def _end(self, error: str) -> None:
+    def _end(self, error: str, is_crash: bool = False) -> None:
         self.is_over = True
         if employer := self._employer:
             self._employer = None
             asyncio.get_running_loop().remove_reader(employer.channel.fileno())
             employer.channel.close()
             if error:
-                employer.said(Failed(error))
+                employer.said(Failed(error, is_crash=is_crash))
             employer.exited()
 
     def _read(self) -> bool:

@@ -18,6 +18,7 @@ from typing import assert_never
 
 from msgspec.structs import replace
 
+from ringserve.backends.interface import DAMAGED_WEIGHTS
 from ringserve.head.core import Head
 from ringserve.host.agent import instructions as do
 from ringserve.host.agent.buffer import Buffer
@@ -465,6 +466,9 @@ class AgentCore:
             if isinstance(message, says.Failed):
                 self._watch.stage_failed()
             self.rings[ring].stage_said(index, message, now)
+            if isinstance(message, says.Failed) and message.error == DAMAGED_WEIGHTS:
+                for hosted in self.rings.values():
+                    hosted.weights_damaged(stage, now)
             self._flush_all(now)
             if not isinstance(message, says.Resized | says.Moved):
                 self.send_status(now)

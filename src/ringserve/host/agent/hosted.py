@@ -183,9 +183,21 @@ class HostedRing:
         elif isinstance(message, Held):
             stage.happen(Event.HELD)
         else:
+            step = stage.fatal_step(message)
             stage.fault(message.error, message.bad_model)
             self._lose_stage(index, "failed", now)
+            for pipeline in self._users(index):
+                if step and step.owner is pipeline:
+                    pipeline.crashed_in(step, now)
         self._slot(index).dispatch(now)
+
+    def weights_damaged(self, finder: Supervisor, now: float) -> None:
+        """Restart any stage here that shares them. It may not have read the damaged part yet."""
+        stage = self.stages.get(finder.index)
+        is_beside = stage and stage is not finder and finder in self._slot(finder.index).stages
+        if stage and is_beside and stage.memory.copy == finder.memory.copy:
+            stage.lose_weights()
+            self._lose_stage(stage.index, "shared damaged weights", now)
 
     def stage_exited(self, index: int, now: float) -> None:
         stage = self.stages[index]
@@ -295,6 +307,8 @@ class HostedRing:
         steps = (step for stage in stages for step in stage.all_steps)
         busy = any(step.owner is pipeline for step in steps) or any(each.waiting for each in queues)
         costs = b"".join(self._cost(pipeline, stage).pack() for stage in stages)
+        head = pipeline.member.ring.head
+        strangers = (slot.has_strangers(head, now) for slot in pipeline.slots.values())
         return replace(
             self._between_placements(heartbeat, pipeline),
             ready=heartbeat.ready and linked and all(stage.loaded for stage in stages),
@@ -308,6 +322,7 @@ class HostedRing:
             size=self._sized(heartbeat.size, pipeline),
             tier=reduce(lambda room, each: each.tier.add_to(room), stages, heartbeat.tier),
             taken=self._taken(heartbeat, pipeline),
+            has_strangers=heartbeat.has_strangers or any(strangers),
         )
 
     def _sized(self, size: CacheSize | None, pipeline: Pipeline) -> CacheSize | None:

@@ -131,10 +131,12 @@ class Keeping:
         self.holdings.ready(stage, memory, layout, process.pid, copy)
         self.deposit()
 
-    def ended(self, stage: StageId, memory: Memory, process: Child) -> None:
+    def ended(self, stage: StageId, memory: Memory, process: Child, on_rows: bool) -> None:
         memory.process = None
         memory.in_use = False
-        if not process.never_began:
+        if on_rows:
+            self.holdings.crashed_on_rows(stage)
+        elif not process.never_began:
             self.holdings.ended(stage, process.failed, clock.now())
         staged = self.shelf.kept.get(stage.weights)
         if process.failed and staged and staged.memory is memory.weights:

@@ -86,6 +86,11 @@ class Pipeline:
             self.end_epoch()
             self.member.receive_alarm(Alarm(self.member.id, self.epoch), now)
 
+    def crashed_in(self, step: Step, now: float) -> None:
+        """Tell the head, which ends a request that does this again and again."""
+        first, numbers = step.buffers[0].batch, tuple(each.batch.number for each in step.buffers)
+        self.member.receive_alarm(Alarm(self.member.id, first.epoch, (first.lane, numbers)), now)
+
     def mended(self, now: float) -> None:
         """A link or stage is back. The head answers any alarm at once, and need await no tick."""
         if not self.epoch_open:
@@ -119,8 +124,8 @@ class Pipeline:
     def fill(self, new: list[NewBatch], now: float) -> None:
         """Give buffers to the batches of a step that the head has made, and queue them."""
         self._open_epoch_with(new[0][0])
-        for place, (batch, table) in enumerate(new, 1):
-            buffer = Buffer(replace(batch, follows=len(new) - place), index=-1, queued_at=now)
+        for batch, table in new:
+            buffer = Buffer(batch, index=-1, queued_at=now)
             self._out.append(Fill(batch.ring.unplaced, buffer, table))
             self._buffers.held.add(buffer)
             self.queues[0].lanes[batch.lane].append(buffer)
@@ -141,6 +146,7 @@ class Pipeline:
             queue.expected[batch.lane] += 1
             queue.lanes[batch.lane].append(buffer)
             buffer.queued_at = now
+            queue.prefill_at = now if batch.lane is Lane.PREFILL else queue.prefill_at
             # The rest of a step from another host may be long in coming.
             if not batch.follows or batch.stage - 1 not in self.queues:
                 self.slots[batch.stage].dispatch(now)

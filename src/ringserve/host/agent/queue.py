@@ -1,5 +1,6 @@
 """The batches that wait for one stage, under one placement."""
 
+import math
 from collections import deque
 from itertools import islice
 from typing import Protocol
@@ -36,6 +37,8 @@ class StageQueue:
         """A step that the stage could not start. It runs next."""
         self.paused: list[Buffer] = []
         """A prefill step that has passed some of the stage's layers."""
+        self.prefill_at = -math.inf
+        """When a prefill batch last arrived."""
 
     @property
     def waiting(self) -> list[Buffer]:
@@ -69,7 +72,7 @@ class StageQueue:
     def take_prefill(self) -> list[Buffer]:
         """Take a step, with any that have caught up with it and fit in the head's size for one."""
         lane, buffers = self.lanes[Lane.PREFILL], self.take_step(Lane.PREFILL)
-        while self.has_step(Lane.PREFILL):
+        while buffers[-1].batch.step_rows and self.has_step(Lane.PREFILL):
             joined = *buffers, *islice(lane, lane[0].batch.follows + 1)
             *_, size = growing_sizes(buffer.batch for buffer in joined)
             if self.stage.cost.plain_rows(size) > lane[0].batch.step_rows:

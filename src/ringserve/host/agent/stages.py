@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from ringserve.backends.interface import DAMAGED_CACHE, DAMAGED_WEIGHTS
 from ringserve.host.agent.children import Child
 from ringserve.host.agent.core import AgentCore
 from ringserve.host.agent.data_plane import DataPlane
@@ -19,7 +20,7 @@ from ringserve.host.agent.instructions import (
 )
 from ringserve.host.agent.keeping import Keeping, Memory
 from ringserve.host.agent.pool import Pool
-from ringserve.host.agent.supervisor import wanted
+from ringserve.host.agent.supervisor import KILLED, wanted
 from ringserve.host.keeper.holdings import ADOPT_S, Copy, StageId
 from ringserve.host.stage.blocks import Blocks
 from ringserve.host.stage.flags import ReadyFlags
@@ -58,6 +59,7 @@ class _Started:
     record: Path | None = None
     """Until it has one, it has no job."""
     blocks: Blocks | None = None
+    crashed_on_rows: bool = False
 
 
 class Stages:
@@ -91,6 +93,8 @@ class Stages:
         self._flags = flags
         self._data_plane = data_plane
         self._started: dict[tuple[RingId, int], _Started] = {}
+        self._unsaved: set[tuple[RingId, int]] = set()
+        """Stages that have found their cache damaged. Their `saved` blocks may be the cause."""
         self._staging: dict[int, Staging] = {}
         """By generation."""
 
@@ -123,6 +127,7 @@ class Stages:
 
     def close_ring(self, ring: RingId) -> None:
         self.pools.pop(ring, None)
+        self._unsaved = {each for each in self._unsaved if each[0] != ring}
         self._data_plane.close(ring)
         self._reporter.ring_closed(ring)
 
@@ -205,7 +210,8 @@ class Stages:
         shared = [self.pools[stage.ring].descriptor, self._flags.descriptor, record]
         shared += memory.weights.number, memory.cache.number, memory.claim.number
         is_fresh = started.source not in (Source.KEPT, Source.ORPHAN)
-        if is_fresh and (saved := self.saved(stage.ring, stage.index)) is not None:
+        is_trusted = (stage.ring, stage.index) not in self._unsaved
+        if is_fresh and is_trusted and (saved := self.saved(stage.ring, stage.index)) is not None:
             shared.append(saved)
         seals = Seals(map_read_only(memory.cache.number, seals_bytes(stage.blocks)))
         started.process.employ(
@@ -245,8 +251,19 @@ class Stages:
                 fields = {"generation": generation, "ring": name, "stage": stage.index}
                 took = clock.now() - started.at, _HOW[started.source]
                 log.info("a stage is ready after %.2f s: %s", *took, extra=fields)
+        if isinstance(message, Failed):
+            self._failed(started, message)
         self._core.stage_said(stage.ring, stage.index, message, clock.now())
         self._drain()
+
+    def _failed(self, started: _Started, failure: Failed) -> None:
+        stage = started.id
+        supervisor = self._core.rings[stage.ring].stages[stage.index]
+        started.crashed_on_rows = supervisor.fatal_step(failure) is not None
+        if failure.error == DAMAGED_WEIGHTS and supervisor.state not in KILLED:
+            self._keeping.holdings.doubt(stage, started.copy)
+        if failure.error == DAMAGED_CACHE:
+            self._unsaved.add((stage.ring, stage.index))
 
     def _exited(self, started: _Started) -> None:
         if not self._is_current(started):
@@ -255,7 +272,7 @@ class Stages:
         del self._started[stage.ring, stage.index]
         if started.record:
             self._reporter.close(started.record)
-        self._keeping.ended(stage, started.memory, started.process)
+        self._keeping.ended(stage, started.memory, started.process, started.crashed_on_rows)
         self._core.stage_exited(stage.ring, stage.index, clock.now())
         self._drain()
 

@@ -22,6 +22,7 @@ from typing import Literal, Protocol
 
 from msgspec.structs import replace
 
+from ringserve.backends.interface import DAMAGED_WEIGHTS
 from ringserve.head.schedule.costs import Cost, Size
 from ringserve.head.schedule.learning import LearntCost
 from ringserve.host.agent.buffer import Buffer
@@ -36,7 +37,16 @@ from ringserve.host.agent.instructions import (
 from ringserve.host.health.usual import Usual
 from ringserve.host.memory.device import Allocation, Device
 from ringserve.host.memory.tiers import Holding
-from ringserve.host.stage.messages import Done, Moved, NearlyDone, NotStarted, Ready, Resize, Trim
+from ringserve.host.stage.messages import (
+    Done,
+    Failed,
+    Moved,
+    NearlyDone,
+    NotStarted,
+    Ready,
+    Resize,
+    Trim,
+)
 from ringserve.host.stage.seals import Seals, seals_bytes
 from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId
@@ -239,6 +249,12 @@ class Supervisor:
     def all_steps(self) -> list[Step]:
         return [*self.steps, self.background] if self.background else [*self.steps]
 
+    def fatal_step(self, failure: Failed) -> Step | None:
+        """The step of clients' rows that it was computing, if it has crashed in one."""
+        index = self.seals.computing.item() - 1 if failure.is_crash and self.loaded else None
+        steps = (each for each in self.all_steps if not each.buffers[0].batch.probe)
+        return next((each for each in steps if each.buffers[0].index == index), None)
+
     @property
     def is_silent(self) -> bool:
         return self._silent_s > 0
@@ -353,6 +369,13 @@ class Supervisor:
         self.error = error
         self._bad_model = bad_model
         self._out.append(KillStage(self.ring_id.unplaced, self.index))
+
+    def lose_weights(self) -> None:
+        """Another stage has found their shared copy damaged, and the keeper has dropped it."""
+        if self.state is State.DOWN:
+            self._device.ended(self.memory)
+        elif self.state not in KILLED:
+            self.fault(DAMAGED_WEIGHTS)
 
     def exited(self, now: float) -> None:
         self.happen(Event.EXIT)

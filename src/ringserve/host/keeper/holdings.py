@@ -6,6 +6,8 @@ Kept memory is only a shortcut, so any doubt drops it.
 - It serves only a start of exactly the same ring, index, layers, pin, device and size.
 - Its weights also serve another generation that has equal ones on the same device.
 - It is dropped if its process failed by itself, or is the second to end within `SECOND_CRASH_S`.
+  A crash on a request's rows does not count, or one request could empty every tenant's cache.
+- Weights that one stage has found damaged are dropped for all that share them.
 - What an earlier agent left is kept for as long as this one waits for a loader, and is dropped
   unless the first assignment asks for it.
 """
@@ -163,6 +165,17 @@ class Holdings(Inheritable[StageId, StageNote, Memory]):
                 del self.kept[stage]
             kept.note.crashed_at = now
             kept.note.pid = 0
+
+    def crashed_on_rows(self, stage: StageId) -> None:
+        """In place of `ended`. The next process verifies all that it finds."""
+        if kept := self.kept.get(stage):
+            kept.note.pid = 0
+
+    def doubt(self, stage: StageId, copy: Copy) -> None:
+        """The stage has found this copy of the weights damaged."""
+        for other, kept in list(self.kept.items()):
+            if (other.slot, kept.note.copy) == (stage.slot, copy) and not kept.is_inherited:
+                del self.kept[other]
 
     def assign(self, stages: Collection[tuple[RingId, int]]) -> None:
         """An assignment has these stages, and each that is new has made its `claim`."""

@@ -132,6 +132,7 @@ class StageCore:
 
     async def serve(self, lacks: int = 0) -> None:
         """`lacks` is how many blocks have no memory. Only a `Resize` says which those are."""
+        self._blocks.seals.computing[0] = 0
         if lacks:
             self._blocks.seals.released[PROBE_BLOCKS:] = True
         ready = Ready(self._blocks.layout, lacks=lacks)
@@ -222,7 +223,9 @@ class StageCore:
     async def _advance(self, work: Work, started: float, slowdown: float) -> None:
         if work.tokens is not None:
             return  # Only its lease was lacking.
+        self._blocks.seals.computing[0] = 1 + work.step.batches[0][0]
         work.advance()
+        self._blocks.seals.computing[0] = 0
         await self._io.wait_for_device(started, work.rows, slowdown)
         work.layer_s = self._io.now() - started
         work.seconds += work.layer_s

@@ -216,6 +216,8 @@ class Failed(Struct, frozen=True, tag=True, array_like=True):
     bad_model: bool = False
     lacks_files: bool = False
     """An `Inspect` has found that fetching would mend it."""
+    is_crash: bool = False
+    """A fault of the program has ended it, and not a kill, a failed check or its host."""
 
 
 StageMessage = Ready | NotStarted | NearlyDone | Held | Done | Resized | Moved | Failed

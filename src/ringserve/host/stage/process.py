@@ -95,13 +95,12 @@ def _last_word(channel: socket.socket) -> Iterator[None]:
     try:
         yield
     except Exception as error:
-        if isinstance(error, RingserveError | OSError):
-            text = str(error)
-        else:
+        if is_crash := not isinstance(error, RingserveError | OSError):
             traceback.print_exc()
-            text = f"{type(error).__name__}: {error}"
+        text = f"{type(error).__name__}: {error}" if is_crash else str(error)
+        failure = Failed(text[:MAX_ERROR_CHARS], isinstance(error, ModelError), is_crash=is_crash)
         with suppress(OSError):
-            channel.sendall(frame(Failed(text[:MAX_ERROR_CHARS], isinstance(error, ModelError))))
+            channel.sendall(frame(failure))
         os._exit(0)
 
 

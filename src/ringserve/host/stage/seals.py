@@ -38,6 +38,8 @@ class Seals:
         self.records = np.frombuffer(memory, SEAL, blocks, _HEADER_BYTES)
         self.authors = np.frombuffer(memory, "<u8", blocks, _HEADER_BYTES + self.records.nbytes)
         self._used = np.frombuffer(memory, "<u8", 1)
+        self.computing = np.frombuffer(memory, "<u8", 1, self._used.nbytes)
+        """One more than the first buffer of the step that is being computed. A crash leaves it."""
         self._stamps = self.records["stamp"]
         self.released = np.zeros(len(self.records), bool)
         """The blocks that have no memory. This is the stage's own, and ends with its process."""

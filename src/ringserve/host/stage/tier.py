@@ -103,8 +103,8 @@ class Tier:
         labels["checksum"] = self._checksums(self._blocks.noted(numbers), labels)
         self._data[places] = self._blocks.memory.read(numbers)
         self._labels[places] = labels
+        self._held += len(np.unique(places[~self._is_held[places]]))
         self._is_held[places] = True
-        self._held += int(np.count_nonzero(is_new & made))
         self._used[0] = self._end = int((places + 1).max(initial=self._end))
         return made
 
@@ -130,7 +130,7 @@ class Tier:
         return made
 
     def _drop(self, places: Numbers) -> None:
-        self._held -= int(np.count_nonzero(self._is_held[places]))
+        self._held -= len(np.unique(places[self._is_held[places]]))
         self._is_held[places] = self._labels["checksum"][places] = 0
         empty = np.diff(~self._is_held, prepend=False, append=False)
         runs = np.flatnonzero(empty).reshape(-1, 2)

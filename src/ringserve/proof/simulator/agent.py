@@ -9,6 +9,7 @@ from typing import assert_never
 
 from msgspec.structs import replace
 
+from ringserve.backends.interface import DAMAGED_WEIGHTS
 from ringserve.backends.registry import backend_named
 from ringserve.head.handover import difference
 from ringserve.host.agent import instructions as do
@@ -19,7 +20,7 @@ from ringserve.host.keeper.holdings import ADOPT_S, StageId, WeightsId
 from ringserve.host.memory.tiers import COUNTED_BYTES
 from ringserve.host.mirror.feed import CopyBlocks, MirrorTo
 from ringserve.host.stage.blocks import Blocks, cache_bytes, owner_of
-from ringserve.host.stage.messages import Moved, Ready, Source, StageMessage
+from ringserve.host.stage.messages import Failed, Moved, Ready, Source, StageMessage
 from ringserve.host.stage.seals import PROBE_BLOCKS
 from ringserve.host.stage.tier import labels_in, tier_bytes
 from ringserve.proof.simulator.data_plane import SimDataPlane, SimPool
@@ -239,6 +240,8 @@ class Agent(Process):
                 self.keeper.holdings.ready(
                     order.stage_id, memory, layout, stage.listed.pid, order.copy
                 )
+            elif isinstance(message, Failed) and message.error == DAMAGED_WEIGHTS:
+                self.keeper.holdings.doubt(order.stage_id, order.copy)
             elif isinstance(message, Moved):
                 self._require_host_room()
             self._from_stage(lambda: self.core.stage_said(ring, index, message, self.clock))

@@ -1,0 +1,24 @@
+# A replay and a queued prompt waited for each other for a minute
+
+Found by a model, as tester: `ring`, `replay-waits-for-a-barred-prompt.py`.
+
+After one lost host, a healthy ring ran no prefill for a minute. Replayed streams were silent for 61 s, and new prompts were refused.
+
+**Cause.** Three rules formed a cycle. The replay borrowed its prefix from a prompt that had not started. A waiting replay slows its
+tenant's streams. A slowed tenant's new prompts may not start.
+
+**Fix.** Whatever is waited for inherits its waiter's right: a lender is held back only if its borrower would be too. `head/lending.py`
+lists all that a session can wait for. Reading that list showed three more waits with no good end:
+
+- A later choice of a begun answer also slows its tenant's streams, and was held back as a new prompt. No begun request is now.
+- A replay waited for its lender's room, though that prompt may be far longer. It now reads the rows itself, and others borrow from it.
+- A step looked at only 32 of a tenant's prompts over all generations, so those of a generation with a full cache hid the next one's.
+  That was the tester's lead.
+
+**Not chosen.** Borrowing only from started prompts would stop a burst from sharing its prefix.
+
+**Tests.** `test_a_replay_lends_its_right_to_start_to_the_new_prompt_that_it_waits_for`,
+`test_replays_do_not_wait_for_room_for_a_longer_prompt_with_the_same_opening` and
+`test_prompts_that_lack_room_in_one_generation_hide_none_of_the_next`. The simulator fails a ring that idles beside work which may start.
+
+**Cost.** None known.

@@ -1,0 +1,22 @@
+# Nothing bounded how often one request could crash a stage
+
+Found by a model, as tester, beside [a stack that overflowed](../models/long-prompt-overflows-a-stack.md).
+
+One prompt crashed a stage ten times in 130 s, with neither an answer nor an error. Every second crash emptied every tenant's cache.
+
+**Cause.** A head knew only that an epoch had ended, and ran the same rows again. The keeper took a second crash for a sign of bad memory.
+
+**Fix.** A stage notes in its shared memory which step it is computing. If it dies there by SIGSEGV, SIGABRT, SIGILL, SIGFPE or an
+unexpected exception, its agent names those batches to the head, and keeps the stage's memory, which the next process verifies. The head gives each of
+their requests a strike. From two strikes on, suspects run in up to four steps of their own. A request ends in `model_error` when a stage
+crashes on its rows alone, for at least its third strike. Strikes are forgotten after ten minutes with no crash.
+
+A kill, SIGBUS and a failed checksum give no strike, since they say nothing about a request.
+
+**Not chosen.** Ending all the requests of the third fatal step would end innocent streams, which replay in the same batches. Asking the
+agent which steps the stage held is not exact either: it holds up to three, and may not have said that the first is done.
+
+**Tests.** `test_a_request_that_keeps_crashing_a_stage_ends_alone_and_empties_no_cache` on real processes, and
+`test_only_the_stream_that_crashes_a_stage_ends`, which finds one stream of 50 in five crashes at most.
+
+**Cost.** Two stores for each layer. A host whose processor crashes a lone request's steps three times ends that request.

@@ -1,0 +1,60 @@
+"""The head finds the one request among many that crashes a stage."""
+
+import numpy as np
+import pytest
+
+from ringserve.backends.answer import Finish
+from ringserve.head.suspects import FORGIVEN_S, STRIKES
+from ringserve.protocol.ring import Alarm
+from tests.head.ring import RING, Pipeline
+
+
+class Crashing(Pipeline):
+    """Its first stage crashes in each step that has a row for which `is_fatal` holds."""
+
+    def __init__(self, is_fatal):
+        self.is_fatal, self.crashes, self.failed = is_fatal, 0, set()
+        super().__init__(3, checks=True)
+
+    def _arrive(self, index, step):
+        numbers, tables = [], []
+        for batch, table, *_ in () if index else step.batches:
+            numbers.append(batch.number)
+            tables.append(table)
+            if not batch.follows:
+                if not batch.probe and self.is_fatal(np.concatenate(tables)):
+                    self.crashes += 1
+                    self.break_link()
+                    self.head.alarm(Alarm(RING, batch.epoch, (batch.lane, numbers)), self.now)
+                    return
+                numbers, tables = [], []
+        super()._arrive(index, step)
+
+    def _deliver(self, message):
+        tokens = getattr(message, "tokens", ())
+        self.failed |= {each[0] for each in tokens if each[-1] == Finish.FAILED}
+        super()._deliver(message)
+
+
+@pytest.mark.parametrize("streams", [1, 50])
+def test_only_the_stream_that_crashes_a_stage_ends(streams):
+    def is_fatal(table):
+        return ((table["seed"] == 1) & (table["position"] == 40)).any()
+
+    ring = Crashing(is_fatal)
+    requests = [ring.ask(10, 60, options={"seed": seed}) for seed in range(streams, 0, -1)]
+    ring.run_dry(60)
+    assert ring.failed == {requests[-1].session}
+    assert all(len(each.tokens) == 60 for each in requests[:-1])
+    assert STRIKES <= ring.crashes <= STRIKES + 2
+
+
+def test_crashes_that_are_far_apart_end_no_request():
+    due = []
+    ring = Crashing(lambda table: due and due.pop())
+    request = ring.ask(10, 1_000_000)
+    for _ in range(STRIKES):
+        due.append(True)
+        ring.run(1)
+        ring.head.tick(0, ring.now + FORGIVEN_S)
+    assert ring.crashes == STRIKES and not request.finished
