@@ -121,6 +121,8 @@ RARE = {
     "silent rings": ["stream went on from its copy", "ring left early"],
     "replays": ["several choices replayed", "host memory full"],
     "moves": ["kill of a host in a move"],
+    "handovers": ["pause of a stage in a move", "heartbeat beside an older placement's step"],
+    "crowds": ["prefix lent", "flex work promoted"],
     "racks": ["move from several hosts"],
     "takeovers": ["second fault in a takeover", "site without power"],
 }

@@ -4,6 +4,8 @@ from itertools import count, islice
 
 import pytest
 
+from ringserve.head.batcher import Batcher
+from ringserve.host.agent.hosted import HostedRing
 from ringserve.idempotency.rules import Batch
 from ringserve.loader.core import Loader
 from ringserve.loader.journal import marks
@@ -17,6 +19,16 @@ from tests.weakening import weaken
 
 pytestmark = pytest.mark.slow
 WEAKER = {
+    "a closed epoch's step owns nothing": (
+        (HostedRing, "_is_kept", "return owner is", "return True or owner is"),
+        "handovers",
+        "a step of given blocks",
+    ),
+    "long prompts are held back": (
+        (Batcher, "_may_go", "session.is_barred and waiter.is_barred", "len(session.tokens) > 99"),
+        "crowds",
+        "idles beside waiting work",
+    ),
     "a start waits for no holder": (
         (Start, "_awaited", "return () if is_lost", "return () if True"),
         "old disks",

@@ -16,7 +16,7 @@ from functools import cache
 
 from ringserve.head.cache import KvCache
 from ringserve.head.effort import Effort
-from ringserve.head.lending import MARK_ROWS, Readers
+from ringserve.head.lending import Readers, may_borrow
 from ringserve.head.pace import Pace
 from ringserve.head.pool import Pool
 from ringserve.head.queues import Queues
@@ -284,7 +284,7 @@ class Allocator:
 
     def borrows(self, session: Session) -> bool:
         """Whether a session that would start now has found another that reads its rows."""
-        if session.group or len(session.tokens) <= MARK_ROWS:
+        if not may_borrow(session):
             return False
         self.estimate(session)
         has_lender = self.readers.find_lender(session)

@@ -36,7 +36,7 @@ class Readers:
 
     def find_lender(self, session: Session) -> bool:
         """Return whether a session that has not started should wait for another's rows."""
-        if session.group:
+        if not may_borrow(session):
             return False
         session.lender, session.lent_rows, lender = None, 0, None
         for mark in _marks(session, session.sent):
@@ -63,6 +63,11 @@ class Readers:
     def remove(self, session: Session) -> None:
         for mark in self._marks.pop(session, ()):
             del self._by_mark[mark]
+
+
+def may_borrow(session: Session) -> bool:
+    """From another request."""
+    return not session.group and len(session.tokens) > MARK_ROWS
 
 
 def _marks(session: Session, start: int) -> Iterator[int]:

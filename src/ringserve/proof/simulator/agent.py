@@ -26,6 +26,7 @@ from ringserve.host.stage.tier import labels_in, tier_bytes
 from ringserve.proof.simulator.data_plane import SimDataPlane, SimPool
 from ringserve.proof.simulator.devices import ScribbledCache, held_bytes
 from ringserve.proof.simulator.flags import Flags
+from ringserve.proof.simulator.idleness import Idleness
 from ringserve.proof.simulator.keeper import Keeper, Memory
 from ringserve.proof.simulator.limits import Machine
 from ringserve.proof.simulator.mirror import SimMirrors
@@ -82,6 +83,7 @@ class Agent(Process):
         self._mirrors = SimMirrors(site, self, name, self.core, self._blocks_of)
         disk.files = disk.files or Files(has_folders=site.world.chance(0.5))
         self._courier = SimCourier(site, self, disk.files, self._weights_changed)
+        self._idleness = Idleness(site.world)
         self._leases: dict[RingId, do.SetLease] = {}
         self._gateways: dict[int, End] = {}
         self._from_stages: deque[Callable[[], None]] = deque()
@@ -139,6 +141,7 @@ class Agent(Process):
     def _tick(self) -> None:
         self._loader.look_around_if_silent(control.SILENT_S)
         self._feed(self.core.tick, self.clock)
+        self._idleness.tick(self.core, self.clock)
         for stage, kept in self.keeper.holdings.kept.items():
             if (stage.ring, stage.index) in self.stages:
                 kept.note.remember(self.core.rings[stage.ring].stages[stage.index].cost)
@@ -378,7 +381,11 @@ class Agent(Process):
                 self._data_plane.send(order.host, order.message)
             case do.RunStep():
                 if stage := self.stages.get((order.ring, order.index)):
-                    stage.take(order.for_stage(self._flags, 0))
+                    stage.take(step := order.for_stage(self._flags, 0))
+                    hosted = self.core.rings.get(order.ring)
+                    if hosted and step.ring.placement < max(hosted.pipelines, default=0):
+                        key = order.ring, order.index
+                        self.after(0, partial(self._site.on_handover, self.name, key))
             case do.ResizeCache() | do.MoveBlocks():
                 if stage := self.stages.get((order.ring, order.index)):
                     stage.take(order.order)

@@ -60,6 +60,14 @@ AIMS = {
     "silent rings": Aim(
         ("ambush of a ring", "ambush of both"), requests_per_s=2, mix=replace(MIX, answer=20)
     ),
+    "handovers": Aim(("ambush of a handover",), 3, 3, mix=replace(MIX, prompt=30, answer=40)),
+    "crowds": Aim(
+        ("kill of an agent", "load"),
+        3,
+        6,
+        mix=replace(MIX, prompt=40, shared_prefix=0.9),
+        seconds=8,
+    ),
 }
 
 

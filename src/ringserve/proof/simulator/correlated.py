@@ -6,6 +6,7 @@ from ringserve.loader.journal.records import MoveBegan, Record
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.proof.simulator.faults import LOST_HOST, Inject, Injected
 from ringserve.proof.simulator.log_faults import BLACKOUT, LogFaults
+from ringserve.protocol.fence import RingId
 
 TAKEOVER_S = 3
 """About as long as a takeover and its replay take here."""
@@ -22,7 +23,7 @@ class CorrelatedFaults(LogFaults):
             BLACKOUT: self._cut_power,
             "second fault in a takeover": self._ambush_takeover,
         }
-        self._all_kinds |= kinds
+        self._all_kinds |= kinds | {"ambush of a handover": self._ambush_handover}
         if not only_resets:
             self._random.shuffle(self._kinds)
             del self._kinds[self._random.randint(0, 8) :]
@@ -47,6 +48,22 @@ class CorrelatedFaults(LogFaults):
 
     def _hang(self, host: str) -> Injected:
         return "stage", host, self._freeze(list(self._cluster.agents[host].stages.values()))
+
+    def _ambush_handover(self) -> Injected:
+        """Stall a stage that stays while it holds a draining step, and kill the outgoing host."""
+
+        def strike(host: str, key: tuple[RingId, int]) -> None:
+            agent = self._cluster.agents[host]
+            hosted = agent.core.rings.get(key[0])
+            rings = [each.member.ring for each in hosted.pipelines.values()] if hosted else []
+            leaving = sorted({*rings[0].hosts} - {*rings[-1].hosts}) if rings else []
+            if leaving and key in agent.stages and self._world.chance(0.2):
+                self._site.on_handover = lambda host, key: None
+                self._strike("pause of a stage in a move", partial(self._pause_stage, (agent, key)))
+                self._strike("kill of an agent", partial(self._kill_agent, host=leaving[0]))
+
+        self._site.on_handover = strike
+        return self._replace_host()
 
     def _ambush_takeover(self) -> None:
         def strike() -> None:

@@ -2,7 +2,8 @@
 
 import traceback
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -11,6 +12,7 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from ringserve.backends.stand_in import write_model
+from ringserve.head import flex, lending
 from ringserve.loader import core
 from ringserve.loader.rollout import retirement
 from ringserve.proof.check import check
@@ -29,6 +31,7 @@ from ringserve.proof.simulator.recoveries import Recoveries
 from ringserve.proof.simulator.rollbacks import Rollbacks
 from ringserve.proof.simulator.world import World
 from ringserve.protocol.operator import Drain, Undrain
+from ringserve.rows import BLOCK_ROWS
 
 SETTLE_S = 150
 """Longer than a placement, a stall, a hang and a back-off in a row."""
@@ -59,13 +62,23 @@ def simulate(seed: int, models: list[Path], trace: Callable[[str], None] | None 
     day_s = aim.day_s if (aim := aim_of(seed)) else DAY_S
     waits = patch.multiple(retirement, WAIT_S=day_s / 10, WAITS=12)
     try:
-        with waits, patch.object(core, "LEASE_S", day_s):
+        with waits, patch.object(core, "LEASE_S", day_s), _scaled_heads():
             verdict = check(_play(cluster), Oracle())
         failure = str(verdict) if verdict.violations else ""
     except Exception:  # A core that raises is a finding too.
         failure = traceback.format_exc(limit=-4)
     cluster.books.close()
     return Result(seed, failure, +world.reached, world.now)
+
+
+@contextmanager
+def _scaled_heads() -> Iterator[None]:
+    """Prompts and drains are short here, so heads lend fewer rows and are less patient."""
+    with (
+        patch.object(lending, "MARK_ROWS", 2 * BLOCK_ROWS),
+        patch.multiple(flex, PATIENCE_S=0.5, STARVED_S=0.1),
+    ):
+        yield
 
 
 def _play(cluster: Cluster) -> list[Event]:

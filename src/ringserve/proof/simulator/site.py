@@ -37,6 +37,8 @@ class Site:
     """The time of one step for each layer. Each row adds a hundredth of that."""
     on_fetch: Callable[[str, tuple[RingId, int]], None] = lambda host, stage: None
     """Called just before or just after a stage brings blocks back from its host's memory."""
+    on_handover: Callable[[str, tuple[RingId, int]], None] = lambda host, stage: None
+    """Called when a stage is given a step of a placement that drains."""
     computed: set[tuple[RingId, int, bytes]] = field(default_factory=set)
     """The bytes of every whole block that each stage has made."""
     sizes: Sizes | None = None
