@@ -62,10 +62,10 @@ AIMS = {
     ),
     "handovers": Aim(("ambush of a handover",), 3, 3, mix=replace(MIX, prompt=30, answer=40)),
     "crowds": Aim(
-        ("kill of an agent", "load"),
+        ("kill of an agent", "load", "load"),
         3,
         6,
-        mix=replace(MIX, prompt=40, shared_prefix=0.9),
+        mix=replace(MIX, prompt=40, answer=40, shared_prefix=0.9),
         seconds=8,
     ),
 }
