@@ -312,3 +312,13 @@ def test_a_hidden_tab_s_title_follows_the_problems(served, page):
     served.status = replace(served.status, problems=(Problem("host_silent", "h1 is silent"),))
     page.clock.fast_forward(11_000)
     wait_for(lambda: page.clock.run_for(1000) or page.title() == "1 problem · ringserve", "it")
+
+
+def test_a_ring_with_only_flex_work_does_not_look_idle(served, page):
+    status = fleet(1, 12)
+    busy = replace(status.rings[0], running=0, flex_running=60, flex_waiting=7)
+    served.status = replace(status, rings=(busy,))
+    page.goto(served.link)
+    assert "67 flex" in page.inner_text(".ring button")
+    assert "67 flex sessions" in page.inner_text(".load")
+    assert "flex running 60 / 67" in " ".join(page.inner_text(".figures").lower().split())

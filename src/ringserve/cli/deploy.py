@@ -30,7 +30,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     summary = "write an installer for each machine, and the files for Prometheus and Grafana"
     write = actions.add_parser("write", help=summary, description=summary)
     options.add_json(write)
-    summary = "write the installers, and run them over ssh in an order that causes no outage"
+    summary = (
+        "write the installers, and run them over ssh in an order that keeps other nodes serving"
+    )
     roll = actions.add_parser("upgrade", help=summary, description=summary)
     roll.add_argument(
         "--patience-s",

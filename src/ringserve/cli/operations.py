@@ -130,7 +130,7 @@ def _add_replace(parser: ArgumentParser) -> None:
         type=options.name,
         required=True,
         metavar="NEW",
-        help="the host that takes its stages; its agent must run, and it must have the weights",
+        help="the host that takes its stages; its agent must run, and fetches any weights it lacks",
     )
     parser.add_argument("--beside", action="store_true", help="even if another model uses NEW")
     changes.add_no_wait(parser)

@@ -139,6 +139,7 @@ function figures(status, rings) {
   const role = (name) => status.nodes.filter((node) => node.role === name);
   const answering = rings.filter((ring) => ring.healthy);
   const running = sum(answering, (ring) => ring.running);
+  const flex = sum(rings, flexSessions);
   // Gateways time only answers that have ended.
   const gap = status.token_gap_s || sum(answering, (ring) => ring.running * ring.lap_s) / running;
   const inService = rings.filter(isInService); // A reload's new rings are not yet expected to work.
@@ -148,6 +149,7 @@ function figures(status, rings) {
     figure("Tokens/s", number(Math.round(sum(answering, (ring) => ring.tokens_per_s)))),
     figure("Sessions running", number(running)),
     figure("Waiting", number(sum(rings, (r) => r.waiting) + sum(status.nodes, (n) => n.held))),
+    flex > 0 && figure("Flex running", number(sum(answering, (ring) => ring.flex_running)), flex),
     figure("Token gap", running && gap ? duration(gap) : "–"),
     figure("Rings serving", ...ringsServing(status, rings)),
     share(
@@ -231,6 +233,7 @@ function loadCard(load, rings, status) {
       "session",
     ),
   );
+  if (rings.some(flexSessions)) words.push(plural(sum(rings, flexSessions), "flex session"));
   return h(
     "article",
     { class: "load card", "--hue": hue(load.generation) },
@@ -360,9 +363,10 @@ function ringCard(ring, open, filter, sick) {
           ? [
               fact(number(ring.running), "running"),
               fact(number(ring.waiting), "waiting"),
+              flexSessions(ring) > 0 && fact(number(flexSessions(ring)), "flex"),
               ...(ring.healthy && (ring.running || !ring.drained) ? work : []),
             ]
-          : h("span", { title: "Sessions running" }, number(ring.running)),
+          : h("span", { title: "Sessions running" }, number(ring.running + ring.flex_running)),
       ),
     ),
     h(
@@ -437,14 +441,18 @@ function stageCell(stage, open) {
   );
 }
 
+function flexSessions(ring) {
+  return ring.flex_running + ring.flex_waiting;
+}
+
 function tenants({ tenants }) {
   const item = (row) => {
     const words = [
       plural(row.completed, "answer"),
       `${number(row.prompt_tokens)} tokens in, ${number(row.completion_tokens)} out`,
-      `mean first token ${duration(row.first_token_s)}`,
-      `mean token gap ${duration(row.token_gap_s)}`,
     ];
+    if (row.first_token_s) words.push(`mean first token ${duration(row.first_token_s)}`);
+    if (row.token_gap_s) words.push(`mean token gap ${duration(row.token_gap_s)}`);
     const tier = row.tier === "flex" && [chip("", "flex"), " "];
     return h("li", {}, h("b", {}, row.tenant), " ", tier, h("span", "quiet", words.join(" · ")));
   };
