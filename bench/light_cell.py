@@ -36,6 +36,7 @@ from bench.simulated_reload import ANSWER_WORD, HOPS, HexTokenizer
 from ringserve.gateway import instructions as do
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.request import Ask
+from ringserve.gateway.conversation import answer_key
 from ringserve.gateway.core import TICK_S, Gateway
 from ringserve.gateway.requests import Arrival
 from ringserve.head.schedule.mixes import MIXES
@@ -290,6 +291,9 @@ class Cell:
                 self.at(at, self.ask, history, turns, previous_tokens, tries + 1)
             elif turns[1:] and (request.tokens or not self.retries):
                 said = (*messages, ("assistant", ANSWER_WORD * request.tokens))
+                answer = answer_key("", messages, said[-1][1], "")
+                for each in self.gateways:  # Real ones hear of it through a head.
+                    each.core.router.canaries.note(answer, 1)
                 self.at(self.now + turns[1].pause_s, self.ask, said, turns[1:], rows * (not error))
 
         gateway = self.random.choice(self.gateways)

@@ -37,6 +37,7 @@ from bench import reload_trace
 from ringserve.gateway import instructions as do
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.request import Ask
+from ringserve.gateway.conversation import answer_key
 from ringserve.gateway.core import TICK_S, Gateway
 from ringserve.gateway.requests import Arrival
 from ringserve.proof.bench.trace import TraceTraffic
@@ -233,9 +234,12 @@ class World(ModelRing):
         rows = 1 + sum(1 + (len(content) + 1) // len(ANSWER_WORD) for _, content in messages)
         ask = Ask(messages, max_tokens=None if self.unlimited else tokens, stream=True)
         arrival = Arrival(len(self.exchanges), "", ask, self.now)
-        self.exchanges.append(
-            Exchange(self.now, rows, tokens, lambda said: then((*messages, ("assistant", said))))
-        )
+
+        def answered(said):
+            self.gateway.router.canaries.note(answer_key("", messages, said, ""), 1)
+            then((*messages, ("assistant", said)))
+
+        self.exchanges.append(Exchange(self.now, rows, tokens, answered))
         self._tell("arrived", arrival)
 
 

@@ -208,6 +208,14 @@ def test_weights_that_were_rolled_back_resume_nothing():
     assert other.send(event_id).client.code == "generation_retired"
 
 
+def test_the_weights_that_a_rollback_returns_to_still_resume_their_streams():
+    event_id = Gateway(load(1, a=SERVING)).send().run([b" a"], end=False).events[0][0]
+    other = Gateway(load(1, a=SERVING))
+    restored = replace(load(1, a=DRAINING), restored=True)
+    other.assign(restored, load(2, a=DRAINING), load(3, a=SERVING), rollback=3)
+    assert [resume.ring.generation for resume in other.send(event_id).sent[Resume]] == [1]
+
+
 @pytest.mark.parametrize("change", [{"tenant": "other"}, {"max_tokens": 51}])
 def test_an_id_serves_only_its_own_tenant_and_body(broken, change):
     other = Gateway().send(broken.events[0][0], **change)

@@ -7,7 +7,8 @@ two commits is covered too.
 
 `take` and `commands` stand in for `rollout.rollout` and `rollout.loads`, and are laxer: a command
 is never refused or joined. All plans of one run have one `[reload]` table, and no stage that has
-started crashes. The tests on `world.World` cover those.
+started crashes. The tests on `world.World` cover those, and `test_trainer_and_operator` has every
+pair with `replace` and `wait`.
 
 To go further than the tests do:
 
@@ -24,7 +25,14 @@ from msgspec.structs import replace
 
 from ringserve.loader.journal import intent as intents
 from ringserve.loader.journal.intent import Intent, Target
-from ringserve.loader.rollout.reconcile import Add, Advance, FailCanary, FallBack, reconcile
+from ringserve.loader.rollout.reconcile import (
+    Add,
+    Advance,
+    FailCanary,
+    FallBack,
+    StartNext,
+    reconcile,
+)
 from ringserve.loader.rollout.room import Room, Seen
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
@@ -34,7 +42,18 @@ WAITING, PLACING, SERVING, DRAINING, _ = RingState
 STANDBY = "4"
 LAYOUTS = [{"e": "1", "w": "2"}, {"n": "13", "w": "2"}, {"s": "12"}, {"e": "1", "x": "3"}]
 """Each ring's hosts, one character to a host."""
-KINDS = "load", "amend", "hold", "promote", "abort", "rollback", "unload", "deadline", "leaves"
+KINDS = (
+    "load",
+    "queue",
+    "amend",
+    "hold",
+    "promote",
+    "abort",
+    "rollback",
+    "unload",
+    "deadline",
+    "leaves",
+)
 
 
 class NoSettings(dict):
@@ -146,6 +165,8 @@ def reconciled(world, late=0):
         step = reconcile(world.intent, list(rings), checks)
         if step is None:
             return world
+        if isinstance(step, StartNext):
+            check_start(world, bool(late))
         after = take(world, step, rings)
         check_step(world, after, step, rings)
         known = filter(None, (world.previous, *world.intent.targets(), *after.intent.targets()))
@@ -175,6 +196,8 @@ def take(world, step, rings):
             return world._replace(intent=intent, number=world.number + step.renumber)
         case FailCanary():
             return world._replace(intent=intents.fail_canary(intent))
+        case StartNext():
+            return world._replace(intent=intents.load(intent, step.target))
     return world._replace(intent=step)
 
 
@@ -202,6 +225,15 @@ def new_rings(world):
     names = set(want.ring_names).difference(good.ring_names if amends else ())
     own = (r for r in world.rings if r.generation == want.generation and r.state < DRAINING)
     return [ring for ring in own if ring.name in names]
+
+
+def check_start(world, is_late):
+    """A queued load takes the place of nothing that could still come to serve."""
+    want = world.intent.want
+    coming = [r for r in new_rings(world) if r.state < SERVING] if want else []
+    coming = [ring for ring in coming if not world.is_drained(ring)]
+    assert not world.intent.pending, "a queued load supersedes the one before it"
+    assert not coming or is_late or not all(map(world.is_up, coming)), "it cancels a way back"
 
 
 def check_settling(world):
@@ -275,6 +307,7 @@ def check_rest(world):
     """Nothing more happens unless a person or a machine does something."""
     want, good = world.intent.want, world.intent.good
     assert not world.intent.pending, "a change neither settles nor fails"
+    assert not world.intent.queued, "a queued load never starts"
     assert not world.intent.canary_before, "a canary's amendment neither settles nor fails"
     if good and world.can_start(good.release) and not any(map(world.answers, world.rings)):
         could = [r for r in good.plan.rings if world.is_up(r) and not world.is_drained(r)]
@@ -343,6 +376,9 @@ def commands(world, reload):
         yield f"load {layout}", loaded
         yield f"load {layout}, which crashes", loaded._replace(crashing=world.crashing | {number})
         yield f"load {layout}, unreadable", loaded._replace(unreadable=world.unreadable | {number})
+        if layout == 0:
+            queued = intents.load_next(intent, Target(number, number, new, new))
+            yield "queue", counted._replace(intent=queued)
         if intent.newest:
             own = [r for r in world.rings if r.generation == intent.newest.generation]
             serves = any(ring.state == SERVING for ring in own)
@@ -391,7 +427,7 @@ def rollbacks(world):
 def is_at_rest(world):
     """As `load --hold` waits for."""
     want = world.intent.want
-    if not want or world.intent.pending:
+    if not want or world.intent.pending or world.intent.queued:
         return False
     late = (r for r in world.rings if r.state < SERVING and not r.held)
     others = (r for r in world.rings if r.state == SERVING and not r.held)

@@ -96,6 +96,12 @@ def test_status_says_when_the_weights_for_a_rollback_do_not_fit_in_a_message(wor
     assert [share.generation for share in told.shares] == [2] and len(told.keep) == 2
 
 
+def test_a_load_names_the_standby_that_its_hosts_fetch_through(world):
+    world.stalled.update(["h1", "h3"])
+    begin(world, plan("c", PAIR, "h3"))
+    assert "on host h1, by way of host h3" in world.status().progress
+
+
 def test_the_hosts_of_a_queued_load_keep_its_credentials_through_a_restart_of_the_loader(world):
     world["h1"].slow_starts.add("c")
     begin(world, plan("c", PAIR))

@@ -102,6 +102,8 @@ def test_unload_succeeds_with_no_copy_and_is_never_undone(has_started, disk):
     assert world.core.sure and world.states() == {1: "retired"} and world.placed() == set()
     unloads = [e.by for e in world.ask(op.GetHistory()).events if e.action == "unload"]
     assert unloads == (["ann"] if disk == "kept" else [])
+    remembered = [e.generation for e in world.ask(op.GetHistory()).events if e.action == "retire"]
+    assert remembered == ([] if disk == "kept" else [1])
 
 
 def test_a_standby_s_unload_gets_into_the_history_though_a_node_told_the_leader_first():

@@ -79,3 +79,37 @@ def test_a_new_machine_silences_nothing_though_the_journal_has_no_address_for_it
     if when == "halt":
         assert world.recover() == Done()
     assert "needs word from gateway g2" in why(world.load(plan("b", {"east": "h2"}, drain_s=3)))
+
+
+def test_a_gateway_s_clone_does_not_confirm_for_the_machine_that_it_was_copied_from():
+    world = World("h1 h2")
+    world.load(ON_H1)
+    world.set_up(False, "h1", "g1")
+    world.run(4)
+    world.nodes["g1"] = Node("gateway", "g1", world["g1"].known, incarnation=2, source="10.0.0.2")
+    assert "g1 (its former machine" in why(world.load(plan("b", {"east": "h2"})))
+
+
+@pytest.mark.parametrize(
+    ("hosts", "is_lost_first"), [("h1 h2", True), ("h1 h2", False), ("h1", False)]
+)
+def test_hosts_that_have_all_been_maintained_still_fence_a_lost_gateway(hosts, is_lost_first):
+    world = World("h1 h2 h7", "g1 g2")
+    world.load(plan("a", {"east": hosts}))
+    world["g2"].up = not is_lost_first
+    for host in hosts.split():
+        for old, new in (host, "h7"), ("h7", host):
+            assert world.ask(Replace(old, new)) == Done()
+    world["g2"].up = False
+    world.run(4)
+    world.ask(Forget("gateway", "g2"))
+    assert world.load(plan("b", {"east": hosts})) == Settled(2)
+
+
+def test_a_host_is_no_witness_while_a_lost_gateway_may_use_the_placement_before_it():
+    world = World("h1 h2", "g1 g2")
+    world.load(ON_H1)
+    world.set_up(False, "h1", "g2")
+    world.run(4)
+    world.ask(Replace("h1", "h2"))
+    assert "needs word from gateway g2" in why(world.load(plan("b", {"east": "h2"})))

@@ -1,8 +1,13 @@
 """What `wait` says is true, also of a load that another has followed."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
+from ringserve.client.link import ask_history
+from ringserve.loader.status import summary
 from ringserve.protocol import operator as op
 from tests.loader.disks import WithDisks
 from tests.loader.scenes import PAIR, TWO, begin, cut_off, loaded, lose, roll_back, serving
@@ -120,3 +125,14 @@ def test_a_queued_load_starts_once_a_rollback_has_failed():
     assert world.answer(waiting, 5) is None
     assert world.answer(waiting, 10) == op.Settled(4) and serving(world) == {("c", "h1", "h2")}
     assert isinstance(world.ask(op.Wait(rollback.generation)), op.Failure)
+
+
+def test_history_comes_in_pages_for_a_command_that_asks_for_them(monkeypatch):
+    async def ask(request, _):
+        pages.append(world.ask(request))
+        return pages[-1]
+
+    monkeypatch.setattr(summary, "PAGE_BYTES", 300)
+    world, pages = loaded("abcdefg"), []
+    assert asyncio.run(ask_history(SimpleNamespace(ask=ask))) == world.ask(op.GetHistory())
+    assert len(pages) > 2 and max(len(page.loads) for page in pages) < 4

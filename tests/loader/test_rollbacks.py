@@ -307,3 +307,16 @@ def test_a_rollback_does_not_wait_for_the_last_drain_and_can_be_repeated():
         assert world.roll_back(if_generation=2) == op.Saved(3, joined, rolls_back=1)
         world.run(2)
         assert world.routes() == {(3, "east")}
+
+
+def test_a_rollback_rejects_only_the_generations_with_other_weights():
+    world = loaded("a")
+    world["g1"].busy = world["h1"].busy = True
+    begin(world, plan("b", EAST))
+    roll_back(world)
+    for node in world["g1"], world["h1"]:
+        told = {
+            each.load.generation: (each.rolled_back, each.rejected) for each in node.known.loads
+        }
+        assert told == {1: (True, False), 2: (True, True), 3: (False, False)}
+    assert [each.lingers for each in world["h1"].known.loads] == [True, False, False]

@@ -135,3 +135,21 @@ def test_a_leader_whose_clock_was_ahead_does_not_lock_out_later_calls(world):
     world.restart()
     world.run(5)
     assert world.ship("b", FIRST, age_s=2).generation == 2
+
+
+def test_a_rollback_of_weights_alone_keeps_amended_limits_and_any_other_says_so(world):
+    amended = op.Amend(replace(FIRST, model="b", limits=MOVED.limits), PIN)
+    finish(world, world.ship("b", FIRST))
+    world.ask(amended)
+    finish(world, world.roll_back())
+    assert (serving(world), sessions(world)) == ({("a", "h1", "h2")}, 64)
+    world.load(replace(FIRST, model="c"))
+    assert world.roll_back().notes == ("it also takes back limits.sessions: 4096 -> 64",)
+
+
+def test_a_rollback_says_when_it_only_cancels_a_checkpoint(world):
+    finish(world, world.ship("b", FIRST))
+    world["h1"].slow_starts.add("c")
+    world.ship("c", FIRST)
+    [note] = world.roll_back().notes
+    assert "cancels generation 3" in note and "`rollback 1` goes further" in note

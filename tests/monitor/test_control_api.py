@@ -13,6 +13,7 @@ import httpx
 import jsonschema
 import pytest
 
+from ringserve.cli.client import Client
 from ringserve.client import pinning
 from ringserve.client.control import Control
 from ringserve.client.https import HOLD_S, OPERATIONS, ControlError
@@ -195,15 +196,29 @@ def test_a_revoked_token_and_a_broken_file_open_nothing(cluster):
     assert RELEASE not in cluster.logs()
 
 
+def test_a_repeated_keep_details_does_not_undo_a_later_one(cluster, monkeypatch):
+    def keep(requests, change_id):
+        link = LoaderLink(Client(cluster.folder).identity, change_id=change_id)
+        monkeypatch.setattr(link, "call_ledger", lambda told: kept.append(told.requests))
+        Control(link).keep_details(requests)
+
+    cluster.up(cluster.plan(EAST))
+    kept = []
+    for requests, change_id in (5000, 1), (9000, 2), (5000, 1):
+        keep(requests, change_id)
+    assert kept == [5000, 9000]
+
+
 def test_a_token_has_a_bounded_number_of_calls(cluster):
     [url] = start(cluster)
     cluster.load(cluster.plan(EAST, stand_in={"load_s": 600}), "--no-wait")
     for key in range(MAX_CALLS):
-        headers = {"Authorization": f"Bearer {READ}", "Idempotency-Key": str(key)}
+        headers = {"Authorization": f"Bearer {ALL}", "Idempotency-Key": str(key)}
         with pytest.raises(httpx.ReadTimeout):
             httpx.get(f"{url}/v1/wait?generation=2", headers=headers, timeout=0.3, trust_env=False)
-    wait_for(lambda: send(url, "GET", "status", READ).status_code == 429, "the limit")
-    assert send(url, "GET", "status").is_success
+    wait_for(lambda: send(url, "GET", "status").status_code == 429, "the limit")
+    assert send(url, "GET", "status", READ).is_success
+    assert send(url, "POST", "unload", json={"generation": 2}).is_success
 
 
 @pytest.mark.parametrize(

@@ -86,6 +86,8 @@ class Web(ThreadingHTTPServer):
         self.refusal = 401
         self.etag = lambda path: path.stat().st_mtime_ns
         self.sent = 0
+        self.breaks_after = None
+        """Every answer is broken off after so many bytes."""
         self.allowance = float("inf")
         """Answers that would take `sent` past this wait until it is raised."""
         self.changed = threading.Condition()
@@ -136,7 +138,9 @@ class _Handler(BaseHTTPRequestHandler):
         self.end_headers()
         with path.open("rb") as file:
             file.seek(start)
-            return self.wfile.write(file.read(end - start) if self.command == "GET" else b"")
+            data = file.read(end - start) if self.command == "GET" else b""
+        self.close_connection |= len(data) > (web.breaks_after or len(data))
+        return self.wfile.write(data[: web.breaks_after])
 
     do_HEAD = do_GET
 

@@ -11,6 +11,12 @@ from msgspec.structs import replace
 from ringserve.backends.inventory import DELTA
 from ringserve.backends.pieces import MANIFEST, lacks
 from ringserve.proof.plans import ring, write_plan
+from ringserve.protocol.cluster import Cluster
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.weights import Share
+from ringserve.weights.depot import Depot
+from ringserve.weights.fetch import Fetch
+from ringserve.weights.messages import Setup
 from ringserve.weights.pinning import make_manifest, read_plan
 from tests.cli.clients import answered_by
 from tests.weights import couriers
@@ -66,7 +72,9 @@ async def test_a_chain_costs_the_source_one_delta_if_its_first_host_has_the_base
             assert bool(delta.stat().st_size) == (name in with_base)
 
 
-@pytest.mark.parametrize("fault", ["no file", "damaged", "damaged base", "wrong base", "no zstd"])
+@pytest.mark.parametrize(
+    "fault", ["no file", "forbidden", "damaged", "damaged base", "wrong base", "no zstd"]
+)
 @in_a_loop
 async def test_a_delta_that_cannot_be_used_costs_only_time(tmp_path, web, v8, fault):
     inventory = v8.pin.inventory
@@ -74,6 +82,8 @@ async def test_a_delta_that_cannot_be_used_costs_only_time(tmp_path, web, v8, fa
     header = next(piece for piece in inventory.pieces if piece.offset == 0)
     if fault == "no file":
         (v8.folder / DELTA).unlink()
+    elif fault == "forbidden":  # As S3 answers for an absent file, with no right to list.
+        web.admits, web.refusal = lambda request: DELTA not in request.path, 403
     elif fault == "damaged":
         rot(v8.folder / DELTA)
     elif fault == "wrong base":
@@ -87,7 +97,16 @@ async def test_a_delta_that_cannot_be_used_costs_only_time(tmp_path, web, v8, fa
         flip(base, web.pin, "padding.2")
     async with some_hosts(tmp_path) as hosts:
         cost = await cost_of_v8(hosts, web, v8, "a", "")
-    assert (1 <= cost < 1.01) if fault == "no file" else (0.25 < cost < 0.3)
+    assert (1 <= cost < 1.01) if fault in ("no file", "forbidden") else (0.25 < cost < 0.3)
+
+
+@in_a_loop
+async def test_a_delta_that_is_on_its_way_counts_as_progress(tmp_path, web, v8):
+    identity = Identity(Cluster(tmp_path / "cluster"), "agent", "a")
+    depot = Depot(Setup("", "agent", "a", str(tmp_path / "depot"), None, 0))
+    fetch = Fetch(1, Share(2, v8.model, v8.pin, frozenset(ALL)), identity, depot)
+    fetch.coming[v8.pin.inventory.deltas[0].digest].written = 100
+    assert fetch.report.done_bytes == 100
 
 
 def test_unrelated_weights_get_no_delta_and_a_folder_takes_its_manifest_s(web):

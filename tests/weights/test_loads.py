@@ -11,6 +11,7 @@ from ringserve.proof.plans import ring
 from ringserve.proof.processes import send_signal, title
 from ringserve.weights.pinning import make_manifest
 from tests.faults.scenario import BRISK, KEYLESS, in_background
+from tests.weights.releases import publish, release
 from tests.weights.sources import Web, by_content, rot_unnoticed
 
 RINGS = ring("east", "h1 h2", 12), ring("west", "h3 h4", [4, 8])
@@ -134,3 +135,18 @@ def test_recover_fetches_its_plans_model_before_it_stops_anything(cluster, tmp_p
         assert "awaiting_copies" in cluster.problems() and cluster.stages() == stages
         [generation] = cluster.recover("--plan", published(cluster, web, 3))["generations"]
         wait_for(lambda: {s.generation for s in cluster.stages()} == {generation}, "new stages")
+
+
+def test_check_sizes_weights_that_the_hosts_have_yet_to_fetch_or_says_that_it_cannot(cluster):
+    east = ring("east", "h1", 3)
+    cluster.up(cluster.plan(east))
+    publish(folder := release(cluster.root / "v2"))
+    with Web(folder.parent) as web:
+        plan = cluster.plan(east, model=f"{web.url}/v2", limits={"cache_rows": 2**30})
+        assert (
+            "with full caches, h1 needs"
+            in cluster.run("check", plan, "--hosts", check=False).stderr
+        )
+        web.admits = lambda _: False
+        said = cluster.run("check", plan, "--hosts", "--manifest", folder / MANIFEST).stdout
+    assert "Memory was NOT checked for h1" in said

@@ -380,3 +380,21 @@ def test_a_real_buckets_etags_vouch_for_a_manifest(tmp_path, plan, monkeypatch):
         bucket.put(WEIGHTS, folder / WEIGHTS, chunk_size=8 << 20)
         with pytest.raises(PlanError, match=f"{WEIGHTS} has changed since"):
             read_plan(plan(url))
+
+
+def test_a_manifest_fits_a_plan_that_names_its_folder_in_full(tmp_path, plan):
+    folder = release(tmp_path / "v1")
+    (manifest := tmp_path / "v1.json").write_text(make_manifest(plan("v1")).encode())
+    shutil.rmtree(folder)
+    assert read_plan(plan(folder), manifest)[0].model == str(folder)
+
+
+@pytest.mark.parametrize("source", ["folder", "url"])
+def test_a_plan_whose_source_has_gone_can_be_amended_with_no_manifest(tmp_path, web, plan, source):
+    publish(folder := release(tmp_path / "v1"))
+    path = plan(folder if source == "folder" else f"{web.url}/v1")
+    loaded, pin = read_plan(path)
+    shutil.rmtree(folder)
+    assert read_plan(path, amended={loaded.model: pin}.get) == (loaded, pin)
+    with pytest.raises(PlanError):
+        read_plan(path, amended={}.get)

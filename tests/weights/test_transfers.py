@@ -5,6 +5,7 @@ import os
 import shutil
 import socket
 from contextlib import ExitStack
+from itertools import count
 from types import SimpleNamespace
 
 import pytest
@@ -36,6 +37,14 @@ async def test_a_chain_costs_the_source_one_copy_of_its_layers(tmp_path, web):
             backend_for(web.folder / "v7").verify(folder, web.pin, range(1, 3))
             assert lacks(folder, web.pin, [0]) and lacks(folder, web.pin, [3])
     assert 2 * LAYER < web.sent < 2.1 * LAYER
+
+
+@in_a_loop
+async def test_a_download_that_is_broken_off_goes_on_where_it_was(tmp_path, web):
+    web.breaks_after, web.etag = LAYER // 4, lambda _: next(etags)  # So the library cannot resume.
+    etags = count()
+    async with some_hosts(tmp_path) as hosts, asyncio.timeout(60):
+        assert not lacks(await hosts.fetch("a", web.model, web.pin, [1]), web.pin, [1])
 
 
 @in_a_loop

@@ -13,6 +13,6 @@ and its answer had a copy. The checker knew of an unload only from that event, o
 knows of each unload that a loader committed with no copy. That excuses no unload for being lost.
 
 **Left as it is.** After such a recovery the model serves only the canary's share until `promote` is repeated, as `status` says.
-`history` has no event for an unload that the leader first learned of from a node, even if the command is repeated.
+`history` had no event for an unload that the leader first learned of from a node. [It now has one](history-lacks-a-remembered-unload.md).
 
 **Tests.** Both seeds are in `tests/simulator/test_pinned_seeds.py`.

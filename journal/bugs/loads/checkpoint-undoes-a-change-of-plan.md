@@ -20,6 +20,8 @@ its hosts. `rollout/following.py` joins the two at the save, and again when a qu
 - A pin holds for one table of settings. If that has changed at the save, the client reads the weights again. If it has
   changed by the start, because the plan ahead failed, the load fails and says why.
 - `replace` moves a queued load that names the old host. An amendment is no longer refused behind a load of weights alone.
+- Limits that are amended while such a load is under way outlast its failure. The test of pairs found that one. They also outlast its
+  rollback, which the tester had named as a lead. Any other rollback now lists the limits that it takes back.
 - `load(weights, amend=True)` had the same window, and now changes only the folder.
 
 **Tests.** `tests/loader/test_weights_alone.py`, and `test_trainer_and_operator.py` for every pair of commands. Two tests in

@@ -1,13 +1,15 @@
 """`ringserve check`: validate a plan, and say what loading it would do. It changes nothing."""
 
 import argparse
+from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
 
 from msgspec import Struct
 from msgspec.structs import asdict
 
-from ringserve.backends.interface import Pin
+from ringserve.backends.footprint import Footprint
+from ringserve.backends.interface import ModelError, Pin
 from ringserve.backends.inventory import Inventory
 from ringserve.backends.registry import footprint
 from ringserve.cli import changes, memory, options, predictions
@@ -21,6 +23,7 @@ from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostsCheck
 from ringserve.protocol.plan import diff
 from ringserve.protocol.plan.fit import Placed, check_fit
 from ringserve.protocol.plan.schema import Plan, Stage
+from ringserve.protocol.plan.url import is_url
 from ringserve.protocol.plan.values import PlanError
 from ringserve.system.errors import RingserveError
 from ringserve.weights.pinning import outline_plan, read_plan
@@ -69,7 +72,7 @@ def run(args: argparse.Namespace) -> None:
     check = CheckHosts(plan, pin, args.beside, args.replace)
     checked = Client(args.cluster).call(check, HostsChecked) if args.hosts else None
     comparison = _compare(args.cluster, plan, pin, replace=args.replace)
-    footprints = memory.reported(checked.memory) if checked else footprints
+    footprints = memory.reported(checked.memory, footprints) if checked else footprints
     sizes = {
         stage: memory.stage_need(Placed(ring, pin, plan.limits), taken)
         for ring in plan.rings
@@ -108,9 +111,11 @@ def run(args: argparse.Namespace) -> None:
     lines += comparison.advice
     forecasts, basis = predictions.goodput(args, plan, pin, checked)
     loans = memory.loans(plan, pin)
+    unsized = _unsized(plan, footprints)
+    result |= {"memory_checked": not unsized}
     result |= {"memory": needs, "borrowing": loans, "goodput": forecasts}
     sections = [
-        _cut(memory.lines(needs, plan, pin), args.all),
+        _cut(memory.lines(needs, plan, pin), args.all) + unsized,
         _cut(list(memory.loan_lines(loans, plan, pin)), args.all),
         [OVERLAP_FITS] if comparison.outage_s and memory.overlap_fits(needs) else [],
         [basis, *_cut(predictions.goodput_table(forecasts), args.all)],
@@ -165,11 +170,29 @@ def _read(args: argparse.Namespace) -> tuple[Plan, Pin, memory.Footprints]:
         return _placed(args, plan), pin, lambda _, s: known.get((s.layers, s.device))
     plan, pin = read_plan(args.plan, args.manifest, partial(_last_read, args.cluster))
     plan = _placed(args, plan)
-    folder = Path(plan.model)
-    if args.manifest or not folder.is_dir():
-        return plan, pin, lambda *_: None
-    here = cache(partial(footprint, folder, pin))
+
+    @cache
+    def outlined() -> dict[tuple[range, str], Footprint]:
+        with suppress(RingserveError):  # With a manifest, the URL may be out of reach.
+            return outline_plan(args.plan, probing=True)[2]
+        return {}
+
+    @cache
+    def here(layers: range, device: str) -> Footprint | None:
+        if is_url(plan.model):
+            return outlined().get((layers, device))
+        with suppress(*[ModelError] if args.manifest else []):
+            return footprint(Path(plan.model), pin, layers, device)
+        return None
+
     return plan, pin, lambda _, stage: here(stage.layers, stage.device)
+
+
+def _unsized(plan: Plan, footprints: memory.Footprints) -> list[str]:
+    stages = (stage for ring in plan.rings for stage in ring.stages)
+    hosts = list(dict.fromkeys(s.host for s in stages if not footprints(s.host, s)))
+    why = "this machine cannot read the model's config.json, and no host has answered with its size"
+    return [f"Memory was NOT checked for {listed(hosts)}: {why}."] if hosts else []
 
 
 def _shortfall(needs: dict[str, memory.Need], plan: Plan, pin: Pin, comparison: Comparison) -> str:

@@ -7,7 +7,7 @@ from msgspec.structs import asdict
 from ringserve.cli import options
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import show_result, table, when
-from ringserve.protocol.operator import GetHistory, History
+from ringserve.client.control import Control
 
 ONLY_IN_STATUS = ("progress", "step_s", "row_s")
 
@@ -18,7 +18,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    history = Client(args.cluster).call(GetHistory(), History)
+    history = Control(Client(args.cluster)).history()
     loads = table(
         ("GENERATION", "STATE", "SAVED", "NAME", "MODEL", "OUTCOME"),
         (

@@ -60,7 +60,12 @@ def run(args: argparse.Namespace) -> None:
     args.no_wait |= args.until == "saved"
     began_at = clock.now()
     connect = partial(changes.control, args, patient=True)
-    plan, pin = read_plan(args.plan, args.manifest, lambda source: connect().link.last_read(source))
+    plan, pin = read_plan(
+        args.plan,
+        args.manifest,
+        lambda source: connect().link.last_read(source),
+        (lambda source: connect().link.last_pin(source)) if args.amend else None,
+    )
     control = connect()
     if args.keep_hosts:
         plan = control.on_running_hosts(plan, amend=args.amend, replaces=args.replace)

@@ -106,13 +106,21 @@ def loan_lines(found: Mapping[str, Loan], plan: Plan, pin: Pin) -> Iterator[str]
             yield f"The devices of ring {ring} cannot hold two sets of weights: {SWAP}."
 
 
-def reported(hosts: Mapping[str, HostMemory]) -> Footprints:
+def reported(hosts: Mapping[str, HostMemory], otherwise: Footprints) -> Footprints:
+    """A host that has yet to fetch the model reports none. Its devices' room is then unknown."""
     known = {
         (host, each.first_layer, each.last_layer, each.device): each
         for host, memory in hosts.items()
         for each in memory.footprints
     }
-    return lambda host, stage: known.get((host, stage.first_layer, stage.last_layer, stage.device))
+
+    def of(host: str, stage: Stage) -> Footprint | None:
+        if found := known.get((host, stage.first_layer, stage.last_layer, stage.device)):
+            return found
+        found = otherwise(host, stage)
+        return found and replace(found, device_free_bytes=0, device_total_bytes=0)
+
+    return of
 
 
 def needs(plan: Plan, footprints: Footprints, hosts: Mapping[str, HostMemory]) -> dict[str, Need]:

@@ -5,8 +5,10 @@ that route's fields. With URLs, `Control` sends the call to that route. The load
 commands give it a link to the leader instead, and it then runs the method itself.
 """
 
+import asyncio
 import inspect
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import wraps
 from pathlib import Path
 from typing import Annotated, Any, Concatenate, Literal, ParamSpec, TypedDict, TypeVar, Unpack
@@ -18,7 +20,7 @@ from ringserve.backends.registry import backend_named
 from ringserve.client import pinning, usage
 from ringserve.client.https import OPERATIONS, Https, Operation, Right
 from ringserve.client.https import ControlError as ControlError
-from ringserve.client.link import LoaderLink, RefusedError
+from ringserve.client.link import LoaderLink, RefusedError, ask_history
 from ringserve.client.link import NoLoaderError as NoLoaderError
 from ringserve.client.usage import Report
 from ringserve.protocol import operator
@@ -95,7 +97,7 @@ class Control:
     @operation("GET", "read")
     def history(self) -> operator.History:
         """Every load, and who changed what, when and why."""
-        return self.link.call(operator.GetHistory(), operator.History)
+        return asyncio.run(ask_history(self.link))
 
     @operation("GET", "read")
     def plan(self, model: str = "") -> str:
@@ -168,7 +170,7 @@ class Control:
         follows: operator.Follows = "plan" if not plan else "hosts" if keep_hosts else ""
         while True:
             text = plan or self._plan(GetLoad("today", model, last_asked=True))
-            pinned, pin, private_url = self._pin(text, weights, manifest, model)
+            pinned, pin, private_url = self._pin(text, weights, manifest, model, amends=amend)
             if follows == "hosts":
                 pinned = self.on_running_hosts(pinned, amend=amend, replaces=replace)
             try:
@@ -183,9 +185,11 @@ class Control:
                 if not (now and now.load and now.load.plan.settings != pinned.settings):
                     raise
 
-    def _pin(self, plan: str, weights: str, manifest: str, model: str) -> pinning.Pinned:
+    def _pin(
+        self, plan: str, weights: str, manifest: str, model: str, *, amends: bool
+    ) -> pinning.Pinned:
         try:
-            return pinning.pin(self.link, plan, weights, manifest, model)
+            return pinning.pin(self.link, plan, weights, manifest, model, amends=amends)
         except PlanError:  # If this is a repeat, its weights may have been deleted since.
             repeated = GetLoad(0, change_id=self.link.change_id)
             if not (made := repeated.change_id and self.link.call(repeated, Fetched).load):
@@ -345,7 +349,14 @@ class Control:
     @operation("POST", "all")
     def keep_details(self, requests: Annotated[int, Meta(ge=FEWEST_KEPT, le=10**12)]) -> Done:
         """Set how many requests' details the ledger keeps. Totals stay."""
-        self.link.call_ledger(Keep(requests))
+        link = self.link
+        repeated = GetLoad(0, change_id=link.change_id)
+        is_made = link.call(repeated, Fetched).is_made if link.change_id else None
+        if not is_made:
+            link.call_ledger(Keep(requests))
+        if is_made is False:
+            with suppress(RefusedError):  # A halted loader records nothing.
+                link.call(operator.KeptDetails(requests), Done)
         return Done()
 
     def running_load(

@@ -25,7 +25,9 @@ from ringserve.protocol.operator import (
     Change,
     Failure,
     Fetched,
+    GetHistory,
     GetLoad,
+    History,
     LoaderToOperator,
     LoadProgress,
     OperatorToLoader,
@@ -107,10 +109,13 @@ class LoaderLink:
     def new_save(self, plan: Plan, pin: Pin) -> Save:
         return Save(self.new_id(), plan, pin, at_least=self.highest_generation + 1)
 
-    def last_read(self, source: str) -> Inventory | None:
+    def last_pin(self, source: str) -> Pin | None:
         """What the cluster last loaded from this folder or URL."""
         load = self.call(GetLoad("read", source), Fetched).load
-        return (load.pin.inventory or None) if load else None
+        return load.pin if load else None
+
+    def last_read(self, source: str) -> Inventory | None:
+        return (pin.inventory or None) if (pin := self.last_pin(source)) else None
 
     @property
     def highest_generation(self) -> int:
@@ -190,6 +195,13 @@ class LoaderLink:
         if generation > self.highest_generation:
             with suppress(OSError):
                 write_durably(self._highest, b"%d\n" % generation)
+
+
+async def ask_history(link: LoaderLink) -> History:
+    pages = [await link.ask(GetHistory(0), History)]
+    while pages[-1].has_more:
+        pages.append(await link.ask(GetHistory(pages[-1].loads[-1].generation), History))
+    return History(tuple(row for page in pages for row in page.loads), pages[-1].events)
 
 
 async def ask_ledger(

@@ -25,7 +25,9 @@ Pinned = tuple[Plan, Pin, str]
 """The last is the model's URL with its credentials, if it has one."""
 
 
-def pin(link: LoaderLink, plan: str, weights: str, manifest: str, model: str) -> Pinned:
+def pin(
+    link: LoaderLink, plan: str, weights: str, manifest: str, model: str, *, amends: bool = False
+) -> Pinned:
     """`plan` and `manifest` are the files' text. The plan must be of `model`, if that is given.
 
     It ends if the link's `report` raises. No file on a disk gets the plan, with its credentials.
@@ -42,7 +44,7 @@ def pin(link: LoaderLink, plan: str, weights: str, manifest: str, model: str) ->
             Path(scratch, file).symlink_to(f"/proc/self/fd/{descriptor}")
             Path(scratch, file).write_bytes(data)
         words = scratch, identity.cluster.folder, identity.role, identity.name, os.getpid()
-        argv = [sys.executable, "-P", "-m", __name__, *map(str, words)]
+        argv = [sys.executable, "-P", "-m", __name__, *map(str, words), "amends" * amends]
         reader = subprocess.Popen(argv, stdout=subprocess.PIPE, pass_fds=descriptors)
         output = _output(reader, link)
     if reader.returncode == 0:
@@ -64,7 +66,7 @@ def _output(reader: subprocess.Popen[bytes], link: LoaderLink) -> bytes:
         raise
 
 
-def _main(scratch: str, folder: str, role: str, name: str, parent: str) -> None:
+def _main(scratch: str, folder: str, role: str, name: str, parent: str, amends: str) -> None:
     from ringserve.weights.pinning import private_url, read_plan
 
     die_with(int(parent))
@@ -73,7 +75,8 @@ def _main(scratch: str, folder: str, role: str, name: str, parent: str) -> None:
     plan, manifest = Path(scratch, "plan"), Path(scratch, "manifest")
     try:
         read = partial(read_plan, plan, manifest if manifest.stat().st_size else None)
-        result.write(msgpack.encode((*read(link.last_read), private_url(plan))))
+        pinned = read(link.last_read, link.last_pin if amends else None)
+        result.write(msgpack.encode((*pinned, private_url(plan))))
     except (RingserveError, OSError) as error:
         result.write(str(error).encode(errors="replace"))
         is_unheard = isinstance(error.__cause__, NoLoaderError)

@@ -60,4 +60,4 @@ def catches_up(request: Request, draft: Draft) -> bool:
 def _can_resume(view: RingView) -> bool:
     generation = view.generation
     is_up = view.healthy and view.state >= RingState.SERVING and generation.tokenizer is not None
-    return is_up and not generation.rolled_back
+    return is_up and not generation.rejected

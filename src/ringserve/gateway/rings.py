@@ -58,6 +58,8 @@ class Generation:
     """When each placement of its rings last broke."""
     rolled_back: bool = False
     """A later load of its model is a rollback, and has served."""
+    rejected: bool = False
+    """That rollback has other weights, so this generation takes no resend either."""
     ring_names: tuple[str, ...] = ()
     """Every ring of its plan. Those that a failed load never placed are not among `rings`."""
     answer_lengths: AnswerLengths = field(default_factory=AnswerLengths)
@@ -362,7 +364,7 @@ class Rings:
             if generation is None or generation.load.load_id != load.load_id:
                 generation = Generation(load)
             self.generations[load.generation] = generation
-            generation.rolled_back = assigned.rolled_back
+            generation.rolled_back, generation.rejected = assigned.rolled_back, assigned.rejected
             generation.ring_names = assigned.ring_names or tuple(assigned.states)
             self._assign_rings(generation, assigned, current_at)
         for generation in generations.values():

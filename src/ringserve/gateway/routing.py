@@ -189,7 +189,7 @@ class Router:
         is_new = not (request.begun or request.may_be_resend)
         if generation is None or (generation.closed and is_new):
             raise _retired(number)
-        is_rejected = generation.rolled_back or any(
+        is_rejected = generation.rejected or any(
             ring.rejected and ring.id in request.avoid for ring in generation.rings
         )
         if (is_rejected or generation.ended) and not request.made:

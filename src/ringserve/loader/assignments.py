@@ -86,6 +86,7 @@ class Assignments:
                 outgoing = {ring.id.ring: ring.outgoing.ring for ring in own if ring.outgoing}
                 rolled_back = generation < state.intent(live).floor
                 assigned = replace(assigned, outgoing=outgoing, rolled_back=rolled_back)
+                assigned = replace(assigned, restored=rolled_back and not _is_rejected(state, live))
                 if agent:
                     incoming = {ring.id.ring: to for ring in own if (to := ring.incoming)}
                     mirrors = {ring.id.ring: on for ring in own if (on := self._mirrors(ring))}
@@ -101,6 +102,14 @@ class Assignments:
         return replace(assignment, signers=self._signers)
 
 
+def _is_rejected(state: State, live: LiveLoad) -> bool:
+    """Whether a rollback has served since, and has gone to other weights than these."""
+    if live.generation >= (floor := state.intent(live).floor):
+        return False
+    rollback = state.load(floor)
+    return not (rollback and rollback.model == live.model and rollback.load.pin == live.load.pin)
+
+
 def lingering(state: State) -> set[int]:
     """The draining generations that wait for cut streams to resume.
 
@@ -113,7 +122,7 @@ def lingering(state: State) -> set[int]:
     return {
         live.generation
         for live in loads
-        if live.lineage not in hurried and live.generation >= state.intent(live).floor
+        if live.lineage not in hurried and not _is_rejected(state, live)
         if live.within(RingState.DRAINING) and not live.standing()
     }
 

@@ -38,6 +38,8 @@ def handle(
             return maintenance.undrain(review, request, begun)
         case operator.AcceptGap():
             return maintenance.accept_gap(review, request)
+        case operator.KeptDetails():
+            return maintenance.kept_details(review, request, begun)
         case operator.WaiveKeys():
             return maintenance.waive_keys(review, request)
         case operator.Slow():
@@ -47,6 +49,6 @@ def handle(
         case operator.GetOffer():
             return recovery.offer(review, request)
         case operator.GetHistory():
-            return summary.history(review.state)
+            return summary.history(review.state, request.after)
         case _:
             raise AssertionError(f"the core answers {request} itself")

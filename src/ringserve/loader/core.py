@@ -82,6 +82,7 @@ _UNDOABLE = (
     | operator.Drain
     | operator.Undrain
     | operator.Slow
+    | operator.KeptDetails
 )
 """Requests that must not be applied twice, since a repeat could undo a later request."""
 _READS = operator.GetStatus | operator.GetHistory | operator.GetLoad | operator.CheckHosts
@@ -441,7 +442,10 @@ class Loader:
         if node.role == "gateway" and (moved or source != node.source):
             self._new_names.add(node.name)
         if moved or source != node.source:
-            stranger = join.known is None and (moved or source not in ("", node.source))
+            is_elsewhere = source not in ("", node.source)
+            # A gateway's memory may be a copy, while the machine that had it holds a lease.
+            may_be_clone = node.role == "gateway" and is_elsewhere
+            stranger = may_be_clone or (join.known is None and (moved or is_elsewhere))
             journal.write(records.NodeJoined(*key, join.address, stranger, node.source))
         runs.begin(journal, node.hello.incarnation, *key)
         return None

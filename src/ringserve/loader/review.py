@@ -12,7 +12,7 @@ from ringserve.loader.failover.judge import Judge, Suspicion
 from ringserve.loader.failover.judge import cannot_start as cannot_start
 from ringserve.loader.fleet import Fleet, Node, Question
 from ringserve.loader.journal.journal import Journal
-from ringserve.loader.journal.live import LiveRing, MoveBegan
+from ringserve.loader.journal.live import LiveLoad, LiveRing, MoveBegan
 from ringserve.loader.rollout.room import Room, Seen
 from ringserve.protocol.control import RingState, Unreachable, Verified, Verify
 from ringserve.protocol.fence import RingId
@@ -83,6 +83,8 @@ class Review:
         """When each phase of each load under way began."""
         self.private_urls: dict[str, str] = {}
         """Each model's URL with the credentials that an operator gave in it."""
+        self.shareable: tuple[int, list[LiveLoad], list[LiveLoad]] = -1, [], []
+        """The last result of `copies.shareable`, after the entry that it holds for."""
         self.drains: dict[tuple[RingId, int], Drain] = {}
         """By ring id without a placement, and the entry that last changed its state."""
         self.move_progress: dict[RingId, str] = {}

@@ -94,6 +94,12 @@ class AssignedLoad(Struct, frozen=True):
     lingers: bool = False
     """For an agent: all its rings drain, and no ring waits for their room. So their heads stay open
     for clients whose streams were cut."""
+    restored: bool = False
+    """It is `rolled_back`, but the rollback has its very weights. So it still takes resends."""
+
+    @property
+    def rejected(self) -> bool:
+        return self.rolled_back and not self.restored
 
 
 class Staging(Struct, frozen=True):

@@ -210,6 +210,12 @@ class AcceptGap(Change, frozen=True):
     text: str
 
 
+class KeptDetails(Change, frozen=True):
+    """Record that the ledger has been told how many requests' details to keep: `Done`."""
+
+    requests: int
+
+
 class Slow(Change, frozen=True):
     """Set a device slot's slowdown: `Done`."""
 
@@ -291,6 +297,8 @@ class Fetched(Struct, frozen=True, tag=True):
     """What it would undo, so that it needs `force`."""
     amends: bool = False
     """An amendment would do as well."""
+    is_made: bool | None = None
+    """Whether the change with `change_id` was made. None from a loader before 0.15.0."""
 
 
 class GetOffer(Struct, frozen=True, tag=True):
@@ -544,12 +552,17 @@ class Status(Struct, frozen=True, tag=True):
 class GetHistory(Struct, frozen=True, tag=True):
     """Answered by `History`."""
 
+    after: int | None = None
+    """Ask for one page, of the loads after this generation. None asks for all at once."""
+
 
 class History(Struct, frozen=True, tag=True):
     loads: tuple[LoadRow, ...]
     """Every load, oldest first."""
     events: tuple[Event, ...]
     """The latest of the operators' changes, oldest first."""
+    has_more: bool = False
+    """This is a page of the loads, and the last page has the events."""
 
 
 NO_LOADER = "waiting for a loader"
@@ -570,7 +583,7 @@ class Failure(Struct, frozen=True, tag=True):
 
 OperatorToLoader = (
     Save | Rollback | Amend | Wait | Share | Promote | Abort | Unload
-    | Drain | Undrain | Forget | Slow | Replace | AcceptGap | WaiveKeys
+    | Drain | Undrain | Forget | Slow | Replace | AcceptGap | WaiveKeys | KeptDetails
     | CheckHosts | GetLoad | GetStatus | GetHistory | GetOffer | Prefetch | Recover
 )  # fmt: skip
 Answer = (

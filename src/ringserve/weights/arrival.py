@@ -17,6 +17,8 @@ class Arrival:
         self.failures = 0
         """How many rounds of the fetch have failed to get this piece."""
         self.over = False
+        self.can_go_on = False
+        """The bytes so far are from the URL, which broke off. It is asked only for the rest."""
         self.news = asyncio.Event()
         self._hash = hashlib.sha256()
 
@@ -25,6 +27,7 @@ class Arrival:
         self.news.clear()
 
     def restart(self) -> None:
+        self.can_go_on = False
         if self.written:
             self.written, self._hash = 0, hashlib.sha256()
             self.attempt += 1

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Literal, NamedTuple
 
-from ringserve.backends.inventory import Piece
+from ringserve.backends.inventory import DELTA, Piece
 from ringserve.protocol.plan.url import is_url
 from ringserve.protocol.weights import Route, Share
 
@@ -129,7 +129,9 @@ class Choices:
         self, search: Search, supplier: Supplier, miss: Miss, cause: str, began: float, now: float
     ) -> None:
         search.misses[supplier] = miss, cause
-        if miss is Miss.SILENT:
+        # A delta is only a shortcut, and a source may refuse it and still give the tensor.
+        is_optional = supplier.kind == "url" and self.share.inventory.path(search.piece) == DELTA
+        if miss is Miss.SILENT and not is_optional:
             self._shunned[supplier] = now + SHUN_FACTOR * (now - began), cause
 
     def supplied(self, supplier: Supplier) -> None:

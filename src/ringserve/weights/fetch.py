@@ -30,7 +30,7 @@ from ringserve.weights.choices import Choices, Miss, Search, Supplier, in_order
 from ringserve.weights.depot import Depot, Place
 from ringserve.weights.peers import Peers
 from ringserve.weights.pipe import SILENT_S
-from ringserve.weights.remote import MissingError, Source
+from ringserve.weights.remote import MissingError, OutageError, Source
 from ringserve.weights.stock import Report
 from ringserve.weights.window import DownloadWindow
 
@@ -78,9 +78,14 @@ class Fetch:
 
     @property
     def report(self) -> Report:
-        arrivals = ((piece, self._arrivals[piece]) for piece in self._pieces)
-        done = sum(piece.size if piece in self._found else each.written for piece, each in arrivals)
-        return Report(self._order, done, self._error, self._final)
+        return Report(self._order, sum(map(self._done, self._pieces)), self._error, self._final)
+
+    def _done(self, piece: Piece) -> int:
+        """A delta counts as it arrives, or a slow one would look like silence."""
+        if piece in self._found:
+            return piece.size
+        delta = self._arrivals[self._deltas[piece][1]].written if piece in self._deltas else 0
+        return min(piece.size, self._arrivals[piece].written + delta)
 
     def _place(self, folder: Path, piece: Piece) -> Place:
         return Place(folder / self._inventory.path(piece), piece)
@@ -215,7 +220,8 @@ class Fetch:
         if not arrival.is_right and (place := await asyncio.to_thread(find)):
             await self._copy(read_range(place.path, place.piece.offset, place.piece.size), arrival)
         while not arrival.is_right:
-            arrival.restart()
+            if not arrival.can_go_on:
+                arrival.restart()
             began = clock.now()
             if not (supplier := self.choices.next_supplier(search, began)):
                 return False
@@ -278,13 +284,17 @@ class Fetch:
         piece, url = arrival.place.piece, self.choices.share.private_url or supplier.name
         if url not in self._sources:
             self._sources[url] = Source(url)
-        what = self._inventory.path(piece), piece.offset, piece.size, chunk_bytes(piece.size)
+        rest = piece.offset + arrival.written, piece.size - arrival.written, chunk_bytes(piece.size)
         self._window.transfers += 1
+        arrival.can_go_on = False
         try:
-            async for data in self._sources[url].stream(*what):
+            async for data in self._sources[url].stream(self._inventory.path(piece), *rest):
                 self._window.received(len(data))
                 self.choices.fed(piece, supplier, clock.now())
                 await self._add(arrival, data)
+        except OutageError:
+            arrival.can_go_on = arrival.written < piece.size
+            raise
         finally:
             self._window.transfers -= 1
 
@@ -300,6 +310,8 @@ class Fetch:
                 if not isinstance(said, Again):
                     self.choices.fed(piece, supplier, clock.now() - said.idle_s)
                 if isinstance(said, Chunk):
+                    if arrival.can_go_on:  # A peer sends the piece from its start.
+                        arrival.restart()
                     await arrival.add(partial(pipe.receive, said.size))
                 elif isinstance(said, Again):
                     arrival.restart()

@@ -161,7 +161,7 @@ def _pin_url(written: Plan, given: Path | None, earlier: Earlier) -> Manifest:
 def _pin_by_manifest(written: Plan, base: Path, path: Path) -> Manifest:
     """Of a folder or a hub name. It is compared with whatever this machine can see of that."""
     model, found = written.model, _read_manifest(path)
-    if found.model != model:
+    if model not in (found.model, found.folder):
         raise PlanError(f"its model is {model!r}, but {path} is of {found.model!r}")
     found = _for_plan(found, path, written)
     if not found.pin.inventory:
@@ -199,6 +199,19 @@ def _for_plan(found: Manifest, path: Path | str, written: Plan) -> Manifest:
     return replace(found, pin=pin)
 
 
+def _gone(written: Plan, base: Path) -> str:
+    """The plan's model as the journal names it, if that has been deleted, or else empty text."""
+    if not is_url(written.model):
+        folder = (base / Path(written.model).expanduser()).resolve()
+        return "" if os.path.exists(folder) else str(folder)
+    with suppress(ModelError):  # Reading the manifest then says what is wrong.
+        try:
+            Source(written.model, probing=True).peek(MANIFEST)
+        except MissingError:
+            return public(written.model)
+    return ""
+
+
 def private_url(path: Path) -> str:
     """The plan's `model`, if that is a URL, with any credentials. `read_plan` leaves those out."""
     with naming(path):
@@ -207,12 +220,20 @@ def private_url(path: Path) -> str:
 
 
 def read_plan(
-    path: Path, manifest_path: Path | None = None, earlier: Earlier = lambda _: None
+    path: Path,
+    manifest_path: Path | None = None,
+    earlier: Earlier = lambda _: None,
+    amended: Callable[[str], Pin | None] | None = None,
 ) -> tuple[Plan, Pin]:
+    """An amendment keeps its weights, so `amended` gives their pin if their source has gone."""
     with naming(path):
         document = parse_toml(read_file(path))
         written, base = parse_plan(document), path.absolute().parent
-        if is_url(written.model):
+        gone = _gone(written, base) if amended and not manifest_path else ""
+        if amended and gone and (pin := amended(gone)):
+            settings = own_settings(written.settings, backend_named(pin.backend).settings_table)
+            model = Manifest(model=gone, folder=gone, settings=settings, pin=renewed(pin))
+        elif is_url(written.model):
             model = _pin_url(written, manifest_path, earlier)
         elif manifest_path:
             model = _pin_by_manifest(written, base, manifest_path)
@@ -222,14 +243,16 @@ def read_plan(
         return _completed(document, written, model), model.pin
 
 
-def outline_plan(path: Path) -> tuple[Plan, Pin, dict[tuple[range, str], Footprint]]:
+def outline_plan(
+    path: Path, *, probing: bool = False
+) -> tuple[Plan, Pin, dict[tuple[range, str], Footprint]]:
     """Read a plan and only its model's config.json. Give what each slice takes on its device."""
     with naming(path), TemporaryDirectory() as scratch:
         document = parse_toml(read_file(path))
         written, base = parse_plan(document), path.absolute().parent
         if is_url(written.model):
             folder = Path(scratch)
-            (folder / CONFIG).write_bytes(Source(written.model).read(CONFIG))
+            (folder / CONFIG).write_bytes(Source(written.model, probing=probing).read(CONFIG))
         elif hub.is_name(written.model, base):
             folder = hub.download(written.model, base, config_only=True)
         else:

@@ -22,14 +22,13 @@ from ringserve.cli.local.layout import Memory, made_by_up
 from ringserve.cli.local.ports import HOST
 from ringserve.cli.local.processes import Listing, Node, find_running
 from ringserve.cli.terminal import say
+from ringserve.client.link import ask_history
 from ringserve.protocol.cluster import SETTINGS_FILE, Cluster, Settings
 from ringserve.protocol.control import Load
 from ringserve.protocol.operator import (
     Fetched,
-    GetHistory,
     GetLoad,
     GetStatus,
-    History,
     Saved,
     Settled,
     Status,
@@ -128,7 +127,7 @@ async def load_or_resume(
     save = msgspec.structs.replace(client.new_save(*given), reason=REASON)
     # A new name takes the place of the model that `up` loaded, and never of the operator's own.
     if len(models) == 1 and given[0].name not in models:
-        rows = (await client.ask(GetHistory(), History)).loads
+        rows = (await ask_history(client)).loads
         own = tuple(row.name for row in rows if row.reason == REASON and row.state != "failed")
         save = msgspec.structs.replace(save, replaces=own[-1:] == models)
     generation = (await client.ask(save, Saved)).generation
@@ -179,7 +178,7 @@ async def _has_other_pin(client: Client, memory: Memory, plan: Plan, pin: Pin, l
     """Whether `up` last loaded this plan and these weights, under a pin that has been renewed."""
     if not memory.plan or memory.plan in _digests(plan, pin):
         return False
-    own = [row for row in (await client.ask(GetHistory(), History)).loads if row.reason == REASON]
+    own = [row for row in (await ask_history(client)).loads if row.reason == REASON]
     load = (await client.ask(GetLoad(own[-1].generation), Fetched)).load if own else None
     # The journal keeps only its newest loads.
     pins = [load.pin] if load else list(as_earlier_written(pin, live.pin))

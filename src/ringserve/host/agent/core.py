@@ -179,7 +179,7 @@ class AgentCore:
 
     def _adopt(self, known: Assignment, now: float) -> None:
         self.known = known
-        self._rolled_back = {each.load.generation for each in known.loads if each.rolled_back}
+        self._rolled_back = {each.load.generation for each in known.loads if each.rejected}
         name = self._host.name
         stages: dict[tuple[RingId, int], tuple[Load, Ring]] = {}
         placements: dict[RingId, tuple[Load, Ring, _Role]] = {}

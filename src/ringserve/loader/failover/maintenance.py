@@ -158,6 +158,12 @@ def accept_gap(review: Review, request: operator.AcceptGap) -> Done:
     return Done()
 
 
+def kept_details(review: Review, request: operator.KeptDetails, begun: bool) -> Done:
+    if not begun:
+        note(review, request, "keep", None, f"the details of {request.requests:,} requests")
+    return Done()
+
+
 def waive_keys(review: Review, request: operator.WaiveKeys) -> Done:
     if not review.state.keys_waived:
         review.journal.write(records.KeysWaived())

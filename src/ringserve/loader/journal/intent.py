@@ -8,7 +8,7 @@ defaults.
 from collections.abc import Callable, Iterator, Mapping
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from ringserve.protocol.operator import Follows
 from ringserve.protocol.plan.diff import on_todays_rings
@@ -122,11 +122,24 @@ def amend(intent: Intent, plan: Plan, written: Plan, *, serves: bool) -> Intent:
             before = None
         return replace(intent, canary=amended, canary_before=before and _on_hosts_of(before, plan))
     good = intent.good
+    if good and good.generation != amended.generation and amended.follows == "plan":
+        # The operator did not choose these weights, and their failure must not undo the limits.
+        intent = _with_good(intent, _with_limits(good, intent.newest.plan, plan))
     if good is None or good.generation != amended.generation:
         return replace(intent, want=amended)
     if set(good.ring_names) == set(amended.ring_names):
         return _with_good(replace(intent, want=amended), amended)
     return _with_good(replace(intent, want=amended), _on_hosts_of(good, plan))
+
+
+def _with_limits(target: Target, before: Plan, after: Plan) -> Target:
+    """The target, with the limits in which `after` differs from `before`."""
+    changed = dict(asdict(after.limits).items() - asdict(before.limits).items())
+    plan, written = (
+        replace(each, limits=replace(each.limits, **changed))
+        for each in (target.plan, target.written)
+    )
+    return replace(target, plan=plan, written=written)
 
 
 def _on_hosts_of(way_back: Target, plan: Plan) -> Target:
@@ -162,6 +175,11 @@ def restored(intent: Intent, earlier: Target, generation: int, *, old_hosts: boo
         return target
     plan = on_todays_rings(earlier.plan, intent.layout.plan)
     written = on_todays_rings(earlier.written, intent.layout.written)
+    today = intent.layout.plan
+    is_one_step = earlier.generation == intent.previous and today.settings == plan.settings
+    if is_one_step and intent.layout.follows == "plan":
+        # Weights alone are rejected, so any change of limits since was an operator's own.
+        plan, written = (replace(each, limits=today.limits) for each in (plan, written))
     return _within_room(replace(target, plan=plan, written=written), intent.want)
 
 

@@ -61,7 +61,7 @@ class LiveRing(Struct):
     idle: bool = True
     """It has had no request yet, or was drained for maintenance and has finished them all."""
     newcomers: tuple[str, ...] = ()
-    """Hosts that the ring has not always run on, or whose name has passed to another machine."""
+    """Hosts that an earlier placement lacks, while that may run, or that are `new_machines`."""
     strays: frozenset[tuple[NodeRole, str]] = frozenset()
     """Names that have passed from a machine which knew this ring, and may still be running."""
     first_hosts: tuple[str, ...] = ()
@@ -77,11 +77,19 @@ class LiveRing(Struct):
     """Gateways that knew this ring when they were forgotten, and may still be running."""
     waits: int = 0
     """How many `Waited` records have come since it was retired."""
+    new_machines: frozenset[str] = frozenset()
+    """Hosts whose name has passed to another machine since the ring began."""
 
     @property
     def name(self) -> str:
         """As the plan has it."""
         return written_name(self.id.ring)
+
+    @property
+    def lasting_newcomers(self) -> tuple[str, ...]:
+        """Those whose former machine may run this very placement."""
+        passed = self.new_machines | {name for role, name in self.strays if role == "agent"}
+        return tuple(host for host in self.newcomers if host in passed)
 
     @property
     def former_gateways(self) -> list[str]:

@@ -18,7 +18,7 @@ from ringserve.loader.journal import records
 from ringserve.loader.journal.journal import Journal
 from ringserve.loader.journal.state import State
 from ringserve.log.holders import LOADER
-from ringserve.protocol.control import Assignment, RingState
+from ringserve.protocol.control import BY_LOADER, Assignment, RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.marks import TERM_STEP, Mark, next_term
 from ringserve.protocol.operator import Event, Problem
@@ -112,6 +112,10 @@ def merge(journal: Journal, known: Assignment) -> None:
     for live in list(state.live.values()):
         # A tombstone does not say why a load was retired, so the load counts as unloaded.
         if known.tombstones.covers_generation(live.generation):
+            if not state.halted and (state.is_wanted(live) or state.is_queued(live)):
+                detail = "a node remembered that it was unloaded or replaced"
+                event = Event(journal.unix_time, "retire", live.generation, detail, BY_LOADER)
+                journal.write(records.Noted(event))
             journal.intend(live.lineage, intents.unload(state.intent(live), live.generation))
     journal.retire(known.tombstones)
     for assigned in known.loads:

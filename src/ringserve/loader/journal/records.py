@@ -154,6 +154,8 @@ class Silenced(Struct, frozen=True, tag=True):
     rings: tuple[tuple[int, str], ...]
     gateways: tuple[str, ...] = ()
     """Gateways that can no longer answer from a ring which a recovery knew nothing of."""
+    placements: tuple[tuple[int, str], ...] = ()
+    """Live rings whose earlier placements can no longer answer."""
 
 
 class Waited(Struct, frozen=True, tag=True):

@@ -246,6 +246,9 @@ class State(Struct):
                 self.gateways_unfenced -= set(record.gateways)
                 for key in record.rings:
                     del self.unsilenced[key]
+                for generation, name in record.placements:
+                    ring = self.live[generation].rings[name]
+                    ring.newcomers = ring.lasting_newcomers
             case records.Waited():
                 self.recovery_waits += 1
                 for ring in self.unsilenced.values():
@@ -395,7 +398,8 @@ class State(Struct):
         # A name that a recovery has enrolled has no address, and one that was forgotten no entry.
         has_moved = record.stranger or (before and before != record.address)
         if has_moved and record.role == "agent":
-            self._note_new_machine(record.name)
+            is_elsewhere = record.source != self.sources.get(("agent", record.name))
+            self._note_new_address(record.name, is_new_machine=record.stranger or is_elsewhere)
         is_awaited = record.role == "gateway" and record.name in self.gateways_unfenced
         if record.stranger and (before is not None or is_awaited):
             self._note_stray(record.role, record.name)
@@ -429,10 +433,11 @@ class State(Struct):
                 ring.strays |= {("gateway", record.name)}
             ring.forgotten -= {record.name}
 
-    def _note_new_machine(self, host: str) -> None:
+    def _note_new_address(self, host: str, *, is_new_machine: bool) -> None:
         for ring in (*self.rings(), *self.unsilenced.values()):
-            if ring.state != RingState.WAITING and host in set(ring.hosts) - set(ring.newcomers):
-                ring.newcomers += (host,)
+            if ring.state != RingState.WAITING and host in ring.hosts:
+                ring.newcomers += () if host in ring.newcomers else (host,)
+                ring.new_machines |= {host} if is_new_machine else set()
 
     def _note_stray(self, role: NodeRole, name: str) -> None:
         if role == "gateway" and (self.halted or name in self.gateways_unfenced):

@@ -151,9 +151,8 @@ class Api:
         _authorize(self._grants[caller], operation, fields)
         key = exchange.headers.get(b"idempotency-key", b"")
         digest = hashlib.sha256(msgspec.json.encode([caller, path, fields, key])).digest()
-        if self._waiting[caller] >= (
-            most := 1 if self._waiting.total() >= MAX_WAITING else MAX_CALLS
-        ):
+        most = 1 if self._waiting.total() >= MAX_WAITING else MAX_CALLS
+        if self._waiting[caller] >= most + _spare_calls(operation):
             raise ControlError(429, "too_many_calls", f"a token may have {most} at once just now")
         call = self._call(operation, fields, (caller, digest), is_keyed=bool(key))
         call.asked_at = clock.now()
@@ -187,12 +186,18 @@ class Api:
         }
         if name not in self._calls:
             caller, digest = name
-            if sum(each == caller for each, _ in self._calls) >= MAX_CALLS:
+            limit = MAX_CALLS + _spare_calls(operation)
+            if sum(each == caller for each, _ in self._calls) >= limit:
                 raise ControlError(429, "too_many_calls", f"a token may have {MAX_CALLS} at once")
             change_id = int.from_bytes(digest[:7]) + 1 if is_keyed else 0
             self._calls[name] = call = Call(self._identity, caller, change_id)
             call.begin(operation, fields)
         return self._calls[name]
+
+
+def _spare_calls(operation: Operation) -> int:
+    """Calls that hang must not keep their token from stopping a model."""
+    return int(operation.path == "/v1/unload")
 
 
 def _fields(operation: Operation, query: str, body: bytearray) -> dict[str, Any]:

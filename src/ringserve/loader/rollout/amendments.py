@@ -43,7 +43,7 @@ def _in_force(state: State, generation: int) -> LiveLoad:
     """The amended load, if it is wanted or a load of weights alone has taken its plan over."""
     load = state.load(generation)
     want = load and state.intent(load).want
-    if load and want and want.follows == "plan" and want.generation > generation:
+    if load and want and want.follows == "plan" and want.release == want.generation > generation:
         return load
     return loads.wanted(state, generation)
 

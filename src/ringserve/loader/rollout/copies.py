@@ -18,6 +18,9 @@ from ringserve.loader.rollout import fetching, ways_back
 from ringserve.protocol.operator import Progress
 from ringserve.protocol.plan.schema import Ring
 
+FAILING_S = 3.0
+"""A host's first tries may fail before it has heard who has the weights."""
+
 
 def kept(state: State) -> dict[int, LiveLoad]:
     """What `rollback` would load now, and once a load under way has failed or been aborted."""
@@ -49,18 +52,22 @@ def layers_by_host(
     return {host: set(range(layers)) for host in standbys if host not in busy} | needs
 
 
-def shareable(state: State, backs: dict[int, LiveLoad]) -> tuple[list[LiveLoad], list[LiveLoad]]:
+def shareable(review: Review) -> tuple[list[LiveLoad], list[LiveLoad]]:
     """Of the ended loads that have weights of their own: those that fit in a message beside the
     live ones, and those that do not."""
+    state = review.state
+    if review.shareable[0] == state.sequence:  # Sizing large pins takes time.
+        return review.shareable[1:]
     fitting: list[LiveLoad] = []
     too_large: list[LiveLoad] = []
     live = list(state.live.values())
     room = MAX_PLANS_BYTES - len(msgpack.encode([each.load.pin for each in live]))
-    for back in backs.values():
+    for back in kept(state).values():
         pin = back.load.pin
         if pin not in (each.load.pin for each in live + fitting if each.lineage == back.lineage):
             room -= len(msgpack.encode(pin))
             (fitting if room >= 0 else too_large).append(back)
+    review.shareable = state.sequence, fitting, too_large
     return fitting, too_large
 
 
@@ -68,12 +75,11 @@ def awaited(review: Review, lineages: Collection[int]) -> Progress | None:
     """For a command after which hosts may be switched off. It waits while copies advance."""
     for back, lacking in _lacking(review, lineages):
         number, load = back.generation, back.load
-        trying = [n for n in lacking if not (number in n.fetching and n.fetching[number].error)]
-        stalled_s = min(
-            review.request.elapsed_s("copies"), fetching.stalled_s(review, load, trying)
-        )
-        if trying and stalled_s < placement_s(load.plan, load.pin):
-            hosts = listed("host", [node.name for node in trying])
+        are_failing = all(number in n.fetching and n.fetching[number].error for n in lacking)
+        waited_s = review.request.elapsed_s("copies")
+        stalled_s = min(waited_s, fetching.stalled_s(review, load, lacking))
+        if stalled_s < (FAILING_S if are_failing else placement_s(load.plan, load.pin)):
+            hosts = listed("host", [node.name for node in lacking])
             return Progress(f"copying generation {number} to {hosts}, for a rollback")
     return None
 
@@ -85,7 +91,7 @@ def warnings(review: Review, lineages: Collection[int]) -> Iterator[str]:
             f"on {listed('host', [node.name for node in lacking])}; keep its source, and the "
             "hosts that it ran on, until `status` no longer says so"
         )
-    for back in shareable(review.state, kept(review.state))[1]:
+    for back in shareable(review)[1]:
         if back.lineage in lineages and back.load.pin.inventory:
             yield (
                 f"`rollback` leads to generation {back.generation}, which no further node can "
@@ -97,8 +103,7 @@ def warnings(review: Review, lineages: Collection[int]) -> Iterator[str]:
 def _lacking(review: Review, lineages: Collection[int]) -> Iterator[tuple[LiveLoad, list[Node]]]:
     """The hosts in contact that a default rollback would use, and that lack their layers."""
     state = review.state
-    backs = kept(state)
-    shared = state.live.keys() | {back.generation for back in shareable(state, backs)[0]}
+    shared = state.live.keys() | {back.generation for back in shareable(review)[0]}
     for back in filter(None, (ways_back.default_load(state, each) for each in lineages)):
         if back.generation in shared and back.load.pin.inventory and not state.is_wanted(back):
             hosts = dict.fromkeys(h for ring in rings_today(state, back) for h in ring.hosts)

@@ -5,7 +5,7 @@ byte that their nodes fetched.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec import UNSET
@@ -22,7 +22,7 @@ class Lag(NamedTuple):
     """Waiting will not help."""
 
 
-def lag(load: Load, nodes: Iterable[Node]) -> Lag:
+def lag(load: Load, nodes: Sequence[Node]) -> Lag:
     if load.pin.inventory is UNSET:
         return Lag()
     behind = [node for node in nodes if not node.has_fetched(load.generation)]
@@ -34,7 +34,15 @@ def lag(load: Load, nodes: Iterable[Node]) -> Lag:
         return Lag(f"{node} cannot fetch the model: {report.error}", report.final)
     hosts = [node.name for node in behind if node.role == "agent"]
     names = listed("host", hosts) if hosts else listed("gateway", [node.name for node in behind])
+    if feeders := sorted(_feeders(behind, load) - {node.name for node in nodes}):
+        names += f", by way of {listed('host', feeders)}"
     return Lag(f"fetching the model on {names}" if behind else "")
+
+
+def _feeders(nodes: list[Node], load: Load) -> set[str]:
+    """The hosts that these get the model from. A standby among them may set the pace."""
+    shares = (s for node in nodes for s in node.shares.shares if s.generation == load.generation)
+    return {host for share in shares for route in share.routes.values() for host in route.ahead[:1]}
 
 
 def failure(node: Node, report: Fetching) -> str:

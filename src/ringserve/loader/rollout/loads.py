@@ -28,7 +28,7 @@ from ringserve.protocol.operator import (
     Saved,
     Unloaded,
 )
-from ringserve.protocol.plan.diff import same_weights
+from ringserve.protocol.plan.diff import changed_limits, same_weights
 from ringserve.protocol.plan.fit import check_fit
 from ringserve.protocol.plan.parse import check_depth
 from ringserve.protocol.plan.schema import Plan
@@ -317,6 +317,7 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
     if request.old_hosts or not intent.layout:
         plan, notes = placements.as_placed(review, lineage, target.plan)
         target = replace(target, plan=plan)
+    notes += _surprises(state, intent, target, is_default=not request.generation)
     now, then = (sameness.as_run(state, each.plan) for each in (target, origin.target))
     moved = now.rings != then.rings
     saved_as = Saved(number, False, notes, (), origin.generation, moved and not request.old_hosts)
@@ -342,6 +343,21 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
     _supersede(review, lineage, order.noted(review, intents.roll_back(intent, target)), number)
     _keep_drains(review, lineage, target.plan.name)
     return replace(saved_as, warnings=placements.stranded_answers(review, lineage, target.plan))
+
+
+def _surprises(
+    state: State, intent: Intent, target: Target, *, is_default: bool
+) -> tuple[str, ...]:
+    """What a rollback does that its operator may not expect."""
+    notes, want, good = [], intent.want, intent.good
+    limits = list(changed_limits(want.plan, target.plan)) if want else []
+    if limits:
+        notes.append(f"it also takes back {', '.join(limits)}")
+    is_under_way = want and good and want.release != good.release == target.release
+    if want and is_default and is_under_way and not state.live[want.generation].has_served:
+        further = f"; `rollback {intent.previous}` goes further back" * bool(intent.previous)
+        notes.append(f"it cancels generation {want.generation}, which had yet to serve{further}")
+    return tuple(notes)
 
 
 def _earlier(state: State, request: operator.Rollback) -> tuple[int, LiveLoad]:

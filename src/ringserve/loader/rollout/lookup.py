@@ -36,7 +36,7 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
         elif serving := state.answering(lineage):  # It was given up, with nothing in its place.
             load = state.live[serving[-1].id.generation]
     if load is None:
-        return operator.Fetched(None, tuple(names))
+        return operator.Fetched(None, tuple(names), is_made=request.change_id in state.changes)
     target = target or load.target
     moved = {ring.name: ring.id.placement for ring in load.planned() if ring.id.placement}
     fetched = replace(load.load, plan=following.as_written(state, target), placements=moved)

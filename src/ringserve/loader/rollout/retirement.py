@@ -7,6 +7,7 @@ any gateway that lacks the fence has run out. Forgetting a gateway proves nothin
 That day is counted in the journal, so that it outlasts leaders and rests on no wall clock.
 """
 
+from ringserve.loader.fleet import Node
 from ringserve.loader.journal import records
 from ringserve.loader.journal.live import LiveRing
 from ringserve.loader.review import Review
@@ -27,6 +28,9 @@ def confirm(review: Review) -> None:
         review.journal.write(records.Silenced(silenced))
     if fenced := tuple(n for n in sorted(state.gateways_unfenced) if _is_past_recovery(review, n)):
         review.journal.write(records.Silenced((), fenced))
+    moved = (ring for ring in state.rings() if _has_only_this_placement(review, ring))
+    if placements := tuple((ring.id.generation, ring.id.ring) for ring in moved):
+        review.journal.write(records.Silenced((), placements=placements))
     gone = []
     for host, generations in state.leftovers.items():
         if agent := review.fleet.agents.get(host):
@@ -68,6 +72,21 @@ def witnesses(ring: LiveRing) -> list[str]:
     a whole old ring that a gateway which is cut off keeps confirming.
     """
     return [host for host in ring.hosts if host not in ring.newcomers]
+
+
+def _has_only_this_placement(review: Review, ring: LiveRing) -> bool:
+    """Whether newcomers may now be witnesses, since a witness or every gateway has the moves."""
+    if not ring.newcomers or ring.outgoing or ring.newcomers == ring.lasting_newcomers:
+        return False
+    state, fleet = review.state, review.fleet
+
+    def has_heard(node: Node | None) -> bool:
+        return node is not None and node.has(state.sequence)
+
+    if any(has_heard(fleet.agents.get(host)) for host in witnesses(ring)):
+        return True
+    is_unknown = ring.forgotten or ring.former_gateways or state.gateways_unfenced
+    return not is_unknown and all(has_heard(fleet.gateways.get(name)) for name in state.gateways)
 
 
 def _silenced(review: Review, ring: LiveRing) -> bool:

@@ -190,7 +190,7 @@ class Sharing:
         needs = _needs(state, backs)
         chains = [
             _Chains(review, live, parts, needs[live.generation], self.signer)
-            for live in (*copies.shareable(state, backs)[0], *state.live.values())
+            for live in (*copies.shareable(review)[0], *state.live.values())
             if (parts := live.load.pin.inventory) is not UNSET
         ]
         return self._news(review, chains, keep, has_moved=has_moved)

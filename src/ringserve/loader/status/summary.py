@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from ringserve import __version__
@@ -31,6 +32,8 @@ from ringserve.protocol.operator import (
 from ringserve.protocol.traffic import busiest
 
 PAST_LOADS_SHOWN = 20
+PAGE_BYTES = 1 << 20
+"""Of the loads in one message of `history`."""
 MOVES_SHOWN = TENANTS_SHOWN = 5
 AFTERMATH_S = 120
 """A ring that recovers within this long of a move is taken to be finishing that move."""
@@ -38,11 +41,15 @@ FAILURE_SHOWN_S = 3600
 """For how long an operator's latest load of a model gets a note if it failed and left nothing."""
 
 
-def history(state: State) -> History:
-    return History(
-        _loads(state, sorted(state.past), map(LiveLoad.row, state.live.values())),
-        tuple(state.events),
-    )
+def history(state: State, after: int | None) -> History:
+    rows: list[LoadRow] = []
+    size = 0
+    for number in sorted(n for n in (*state.past, *state.live) if n > (after or 0)):
+        if size > PAGE_BYTES and after is not None:
+            return History(tuple(rows), (), has_more=True)
+        rows.append(state.live[number].row() if number in state.live else state.past[number].row)
+        size += len(msgpack.encode(rows[-1]))
+    return History(tuple(rows), tuple(state.events))
 
 
 def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: str) -> Status:

@@ -19,6 +19,7 @@ from ringserve.gateway.api.prompt import Prompt, prepare
 from ringserve.gateway.api.request import parse
 from ringserve.gateway.api.response import Heading, finish_reason
 from ringserve.gateway.api.streams import Position
+from ringserve.gateway.conversation import answer_key
 from ringserve.gateway.copies import Scope, checked
 from ringserve.gateway.requests import Arrival
 from ringserve.proof.history import Chunk, Exchange, Outcome
@@ -173,8 +174,15 @@ class Gateway(Process):
             bool(error and error.retry_after_s),
         )
         self.world.history.append(exchange)
+        if outcome == "complete" and exchange.generation and "messages" in call.body:
+            before = [(each["role"], each["content"]) for each in call.body["messages"]]
+            answer = answer_key(call.tenant, before, exchange.text, "")
+            self.after(0, lambda: self._answered(exchange.generation or 0, answer))
         self.world.reached[f"request {outcome} {exchange.error}".strip()] += 1
         call.then(exchange, call)
+
+    def _answered(self, generation: int, answer: int) -> None:
+        self._feed(self.core.answered, self.clock, generation, answer)
 
     def _tick(self) -> None:
         self._loader.look_around_if_silent(SILENT_S)

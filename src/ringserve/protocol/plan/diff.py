@@ -37,7 +37,7 @@ def differences(old: Plan, old_pin: Pin, new: Plan, new_pin: Pin) -> Iterator[st
         yield "weights: the same tensors lie in other files"
     yield from _changed("", old.settings, new.settings)
     yield from _changed("reload.", asdict(old.reload), asdict(new.reload))
-    yield from _changed("limits.", asdict(old.limits), asdict(new.limits))
+    yield from changed_limits(old, new)
     before = {ring.name: ring for ring in old.rings}
     after = {ring.name: ring for ring in new.rings}
     for name in before | after:
@@ -49,6 +49,10 @@ def differences(old: Plan, old_pin: Pin, new: Plan, new_pin: Pin) -> Iterator[st
             yield from _moved(before[name], after[name])
     if before == after and list(before) != list(after):
         yield "the rings are in another order"
+
+
+def changed_limits(old: Plan, new: Plan) -> Iterator[str]:
+    return _changed("limits.", asdict(old.limits), asdict(new.limits))
 
 
 def outage(old: Plan, new: Plan, *, stops_all: bool) -> str:

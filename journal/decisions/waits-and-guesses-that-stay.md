@@ -1,0 +1,45 @@
+# Waits and guesses in loads that stay
+
+Each of these was tried again for 0.15.0. Each has a test in `tests/known/test_loads_and_weights.py` that is expected to fail.
+
+## A half-overwritten folder with no manifest
+
+Take a folder in which one shard, or only `config.json`, is new. An upload that died leaves those bytes. So does a publisher who
+tuned one layer, or edited one setting. The reader sees the same files in both cases, so any rule refuses the second or loads the first.
+
+| Tried | Why not |
+|---|---|
+| Compare a new folder's shards with the serving model's | It refuses every checkpoint of a job that freezes a shard, such as the embedding's |
+| Refuse if only small files have changed | It refuses each edit of a chat template |
+| A plan's setting that demands a manifest | `--manifest` already does that for one load. And it would help only those who know of the risk |
+
+Only the publisher knows, and a manifest is how it says so. A source that changes a file under the same size and validator is
+[the same kind of case](../bugs/weights/model-is-read-again.md).
+
+## A head inside a spare copy
+
+A `consolidated` file names its tensors in its own way, so an unknown name there is no sign of a head. The model that serves is the one that
+`transformers` reads, and its tokens are right.
+
+## A gateway that is lost with a whole old ring
+
+To the loader, a destroyed rack and a rack that is cut off send the same nothing. To the gateway, a cut and a dead loader do. So a load
+can be called complete only after the time for which a gateway serves with no loader. [A shorter lease](the-gateway-s-lease.md) shortens
+the one outage by bringing on the other. Letting operators choose needs every gateway to learn a lower lease before it learns of a ring, which those of
+0.14.0 cannot.
+
+What could be mended was. The wait no longer hits [a ring whose hosts are all up](../bugs/loads/maintained-ring-has-no-witness.md), and
+`--until serving` succeeds with a note, so a training job goes on.
+
+## A swap that waits for answers
+
+Under `swap` a device holds one generation. While an answer needs the old weights there, the new ring can start only by ending that answer.
+So one of two promises must give way: that a drain cuts no answer, or that the model comes back soon. `drain_s` lets the operator choose. The
+same holds for the 60 s in which a crashed agent may return, and for a resend that would prolong the last drain.
+
+## A slow standby at the head of a chain
+
+A standby needs every layer, so it comes first in each chain, and the source sends one copy. If its link is slow, so is the load.
+A host could time one piece from the source, and keep to the faster way. But a sound standby of twelve stages also feeds each host at a twelfth
+of its rate, so every host would always turn to the source. Telling the two apart needs the standby's whole rate, which no message has yet.
+For now the progress names the host that the others fetch through.

@@ -1,0 +1,98 @@
+"""A load serves the whole release that was meant, and soon."""
+
+import shutil
+
+import pytest
+from safetensors.numpy import load_file, save_file
+
+from ringserve.backends.folder import WEIGHTS
+from ringserve.protocol import operator as op
+from ringserve.protocol.plan.values import PlanError
+from ringserve.protocol.weights import Route, Share
+from ringserve.weights.choices import Choices, Search, Supplier
+from ringserve.weights.pinning import read_plan
+from tests.backends.models import tiny_model
+from tests.known.marks import given, known
+from tests.loader.disks import pin_of
+from tests.loader.scenes import Answering, begin, cut_off, lose
+from tests.loader.world import Node, World, plan
+from tests.weights import releases
+from tests.weights.releases import publish, release, tune, upload
+
+plan_file, web = releases.plan, releases.web
+ON_H1, ON_H2 = plan("a", {"east": "h1"}), plan("b", {"east": "h2"})
+
+
+def is_refused(path, before=None):
+    try:
+        read_plan(path, earlier=lambda _: before and before.inventory)
+    except PlanError:
+        return True
+    return False
+
+
+@known("half an upload has the same bytes as a release that changes only those files")
+@pytest.mark.parametrize("new", ["model-1.safetensors", "config.json"])
+def test_a_folder_with_no_manifest_that_is_half_overwritten_is_refused(tmp_path, plan_file, new):
+    path = plan_file(folder := release(tmp_path / "v1"))
+    before = read_plan(path)[1] if new == "config.json" else None
+    upload(release(tmp_path / "v2", seed=1, rope_theta=5e5), folder, new)
+    assert is_refused(path, before)
+
+
+@known("only reading the whole model again could show it")
+def test_a_file_that_changes_under_the_same_size_and_validator_is_noticed(tmp_path, web, plan_file):
+    publish(folder := release(tmp_path / "v1"))
+    _, pin = read_plan(path := plan_file(f"{web.url}/v1"))
+    tune(folder, pin, whole=True, at=releases.LONG_AGO)
+    assert is_refused(path, pin)
+
+
+@known("a whole copy beside the model is not opened")
+def test_an_unused_head_inside_a_spare_copy_is_refused(tmp_path, plan_file):
+    tensors = load_file((folder := tiny_model(tmp_path / "v1")) / WEIGHTS)
+    shutil.copy(folder / WEIGHTS, spare := folder / "consolidated.safetensors")
+    given(not is_refused(plan_file(folder)))
+    save_file(tensors | {"v_head.weight": tensors["model.norm.weight"].copy()}, spare)
+    assert is_refused(plan_file(folder))
+
+
+@known("the loader cannot tell a clone at the same address from a reboot")
+def test_a_clone_behind_the_same_address_does_not_confirm_for_its_original():
+    world = World("h1 h2")
+    world.load(ON_H1)
+    world.set_up(False, "h1", "g1")
+    world.run(4)
+    world.nodes["g1"] = Node("gateway", "g1", world["g1"].known, incarnation=2)
+    assert isinstance(world.load(ON_H2), op.Failure)
+
+
+@known("only the end of the gateway's lease shows that it is not just cut off")
+def test_a_load_completes_once_a_gateway_that_was_lost_with_its_ring_is_forgotten():
+    world = World("h1 h2", "g1 g2")
+    world.load(ON_H1)
+    cut_off(world, "g2 h1")
+    world.run(4)
+    given(world.ask(op.Forget("gateway", "g2")) == op.Done())
+    assert isinstance(world.load(ON_H2), op.Settled)
+
+
+@known("running answers come before a ring that needs their room")
+def test_a_swap_s_new_ring_takes_its_standby_from_a_long_drain():
+    world = Answering("h1 h2")
+    world.load(ON_H1)
+    world["g1"].busy = world["h1"].busy = True
+    begin(world, plan("b", {"east": "h2"}, "h1", strategy="swap"))
+    lose(world, "h2", 60)
+    assert "b" in world["h1"].running().values()
+
+
+@known("hosts wait for the one ahead of them for as long as it gets any bytes")
+def test_a_host_turns_to_the_source_if_the_standby_ahead_of_it_is_very_slow():
+    pin, spare = pin_of("a"), Supplier("host", "spare")
+    first, *_, last = pin.inventory.pieces
+    routes = dict.fromkeys(range(pin.layers), Route(1, ("spare",)))
+    choices = Choices(Share(1, "https://bucket/a", pin, frozenset(range(pin.layers)), routes))
+    for second in range(3600):
+        choices.fed(first, spare, second)
+    assert choices.next_supplier(Search(last), 3600) != spare
