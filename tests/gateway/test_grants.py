@@ -1,14 +1,20 @@
 """A key's models, canaries and rate."""
 
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import httpx
+import pytest
+from msgspec.structs import replace
 
+from ringserve.gateway.api.streams import Position
 from ringserve.gateway.grants import BURST_S, Grant
+from ringserve.gateway.instructions import Placed
 from ringserve.proof.local import wait_for
 from ringserve.protocol.control import Current, GatewayStatus
+from ringserve.protocol.rates import Debts
 from tests.faults.scenario import EAST, listens
-from tests.gateway.rig import END, SERVING, Rig, begun, load
+from tests.gateway.rig import END, SERVING, Client, Rig, begun, load
 
 PLAIN = Grant(canaries=False)
 SLOW = Grant(tokens_per_minute=60)
@@ -90,6 +96,87 @@ def test_a_new_loader_is_told_the_debts_once():
     assert rig.status.known_debts == {"t": 50}
     rig.wait(2)
     assert not rig.status.known_debts
+
+
+def reported(rig):
+    rig.wait(2)
+    return sum(each.new_debts.get("t", 0) for each in rig.sent[GatewayStatus])
+
+
+def test_an_edited_id_does_not_choose_a_canary_that_has_no_share():
+    def answered(*turns, **options):
+        client = rig.ask(*turns, grant=PLAIN, **options)
+        rig.give(rig.opens[-1], 0, finish=END)
+        return client.heading.id
+
+    rig = Rig(load(1, a=SERVING), load(2, share=1.0, b=SERVING))
+    drawn = answered("old")
+    rig.assign(load(1, a=SERVING), load(2, share=0.0, b=SERVING))
+    edited = replace(answered("new"), generation=2, load_id=drawn.load_id)
+    for name in (edited, replace(edited, nonce=drawn.nonce)):
+        assert rig.ask("new", key=str(name), grant=PLAIN).code == "permission_denied"
+    assert answered("old", key=str(drawn)) == drawn and drawn.generation == 2
+
+
+def test_scores_count_only_as_the_prompt_that_they_score():
+    rig = Rig(load(1, a=SERVING))
+    rig.ask(grant=SLOW)
+    [request] = rig.core.roster.requests.values()
+    request.draft.uncounted = 5
+    for index in range(8):
+        rig.give(rig.opens[0], index, finish=END * (index == 7))
+    assert reported(rig) == len(rig.opens[0].tokens) // 4 + 3
+
+
+@pytest.mark.parametrize("is_forged", [False, True])
+def test_a_resumed_stream_s_prompt_is_not_counted_again(is_forged):
+    rig = Rig(load(1, a=SERVING))
+    client, opened = begun(rig, grant=SLOW)
+    first = rig.core.roster.requests[1].arrival
+    rig.call("hung_up", 1)
+    before, name = reported(rig), client.heading.id
+    position = Position(name, 0, rig.sent[Placed][0].ring + is_forged, 2, 2, 0)
+    rig.clients[2] = Client(2)
+    rig.call("arrived", replace(first, client=2, key=str(name), position=position))
+    assert not rig.clients[2].error
+    assert reported(rig) - before == is_forged * len(opened.tokens) // 4
+
+
+@pytest.mark.parametrize(("rate", "debt_s"), [(6000, 20), (30, 4000)])
+def test_a_changed_rate_keeps_the_tokens_owed_on_every_node(rate, debt_s):
+    def exchange():
+        rig.wait(1)
+        for status in rig.sent.pop(GatewayStatus):
+            loader.add(rig.now, status.new_debts, status.rates)
+        rig.call("from_loader", Current(rig.now, debts=loader.unpaid(rig.now), rates=loader.rates))
+
+    rig, loader = Rig(load(1, a=SERVING)), Debts()
+    rig.core.roster.rates.count("t", SLOW, 2000)
+    exchange()
+    rig.core.roster.rates.rate_of = lambda _: rate
+    assert bool(rig.ask(grant=Grant(tokens_per_minute=rate)).error) == (debt_s > BURST_S)
+    exchange(), exchange()
+    for debts in (loader, rig.core.roster.rates.debts):
+        assert debts.of(rig.now, "t") == pytest.approx(debt_s, rel=0.1, abs=3)
+
+
+def test_a_tenant_s_flex_queue_leaves_some_of_its_rate_to_its_other_requests():
+    rig = Rig(load(1, a=SERVING))
+    for _ in range(50):
+        rig.ask(grant=SLOW, service_tier="flex")
+    for _ in range(5):
+        rig.wait(20)
+        assert not rig.ask(grant=SLOW).error
+    assert 0 < sum(each.flex for each in rig.opens) < 50
+
+
+def test_work_that_awaits_its_rate_compares_no_rings_at_a_tick(monkeypatch):
+    rig = Rig(load(1, a=SERVING))
+    rig.core.roster.rates.count("t", SLOW, 2000)
+    client = rig.ask(grant=SLOW, service_tier="flex")
+    monkeypatch.setattr(rig.core.router, "choose", choose := Mock())
+    rig.wait(300)
+    assert not (choose.called or client.error)
 
 
 def test_gateways_share_a_rate_and_list_only_a_key_s_models(cluster):

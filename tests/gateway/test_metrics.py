@@ -9,6 +9,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from ringserve.backends.answer import Finish
 from ringserve.gateway import metrics
 from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.grants import Grant
 from ringserve.gateway.origins import Origins
 from ringserve.gateway.site import Access, Site
 from ringserve.gateway.tenants import ApiKeys
@@ -118,3 +119,44 @@ def test_a_key_sees_only_its_models_and_their_rings_unless_it_monitors(tmp_path,
     for name in "mn":
         assert (f'"{name}"' in page.decode()) == (f"of_{name}" in page.decode()) == (name in models)
     assert samples(page, "vllm:num_requests_running") == {(name,): 1 for name in models}
+
+
+def test_a_key_sees_no_generation_of_another_model_even_once_it_has_ended():
+    rig = Rig()
+    rig.assign(load(1, a=SERVING), load(2, name="n", b=SERVING), models=("m", "n"))
+    rig.ask(), rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
+    rig.assign(load(2, name="n", b=SERVING), load(3, a=SERVING), retired=[1], models=("m", "n"))
+    for model, shown in ("m", [1, 3]), ("n", [2]):
+        page = metrics.render(rig.core, 0, 0, "t", Grant(models=(model,)))
+        assert [n for n in (1, 2, 3) if b'generation="%d"' % n in page] == shown
+
+
+def test_a_page_has_the_most_recent_tenants_and_loses_no_count():
+    def refusals(only=None):
+        return samples(metrics.render(rig.core, 0, 0, only), "ringserve_gateway_refusals_total")
+
+    rig, error = Rig(), ApiError("overloaded", "")
+    for number in range(3 * metrics.MAX_TENANTS):
+        rig.core.tally.refused(0, 0, f"t{number}", error)
+    assert len(refusals()) == metrics.MAX_TENANTS and ("overloaded", "t0") not in refusals()
+    assert refusals("t0") == {("overloaded", "t0"): 1}
+    rig.core.tally.refused(0, 0, "t0", error)
+    assert refusals()["overloaded", "t0"] == 2
+
+
+def test_scrapes_wait_for_the_loop_s_next_turn_once_this_one_is_long(monkeypatch):
+    async def main():
+        rig, flusher = Rig(), Flusher()
+        site = Site(rig.core, Mock(), Access(None, Origins(keys=False), True), 99, Mock(), Mock())
+        for _ in range(5):
+            connection = Connection(site, flusher)
+            connection.connection_made(Mock(**{"is_closing.return_value": False}))
+            connection.data_received(b"GET /metrics HTTP/1.1\r\nHost: x\r\n\r\n")
+        assert render.call_count == 1
+        for _ in range(10):
+            await asyncio.sleep(0)
+        assert render.call_count == 5
+
+    monkeypatch.setattr("ringserve.gateway.site.TURN_S", 0)
+    monkeypatch.setattr(metrics, "render", render := Mock(return_value=b""))
+    asyncio.run(main())

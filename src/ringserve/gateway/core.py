@@ -247,7 +247,7 @@ class Gateway:
                     message.unix_time - now,
                     message.unix_time - message.asked_at,
                 )
-            self.roster.rates.debts.raise_to(now, message.debts)
+            self.roster.rates.debts.raise_to(now, message.debts, message.rates)
             if message.lease_s > 0:
                 until = message.asked_at + message.lease_s
                 self.rings.lease_until = max(self.rings.lease_until, until)
@@ -288,7 +288,7 @@ class Gateway:
             if view.healthy and self._is_silent(now, view, late_s):
                 self._break(now, view, lost=False)
         self._admit_early(now)
-        self.placer.place_waiting(now)
+        self.placer.place_waiting(now, is_tick=True)
         if now - self._swept_at >= SWEEP_S:
             self._swept_at = now
             self._sweep(now)
@@ -430,7 +430,6 @@ class Gateway:
             held=sum(not (each.ring or each.is_flex) for each in self.roster.waiting.values()),
             api_keys=self.api_keys,
             full=self.saturation.was_full(now),
-            known_debts=self.roster.rates.debts.unpaid(now) if is_first else {},
             lease_s=self.lease_s if self.rings.lease_until > -math.inf else None,
         )
         if not (only_news and last and _news(last) == _news(status)):
@@ -439,8 +438,8 @@ class Gateway:
             if now - self._traffic_at >= STATUS_S / 2:
                 self._traffic = self.tally.recent.report(now), self.tally.recent.tenants(now)
                 self._traffic_at = now
-            (traffic, tenants), debts = self._traffic, self.roster.rates.report(now)
-            status = replace(status, traffic=traffic, tenants=tenants, new_debts=debts)
+            (traffic, tenants), debts = self._traffic, self.roster.rates.report(now, is_first)
+            status = replace(status, traffic=traffic, tenants=tenants, **debts._asdict())
             self.out.append(ToLoader(status))
 
     def _unready(self) -> dict[int, str]:

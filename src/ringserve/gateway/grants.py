@@ -4,8 +4,9 @@ A request may wait for days, so it holds a `Credential`, and asks that for its k
 until it has a token. An answer that is under way goes on, whatever becomes of its key.
 """
 
-from collections import defaultdict
+from collections import Counter
 from collections.abc import Callable
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -16,6 +17,8 @@ from ringserve.protocol.sessions import Share
 
 BURST_S = 60.0
 """A tenant may be this far ahead of its rate. A resend, which may continue a stream, twice that."""
+FLEX_BURST_S = BURST_S / 2
+"""Flex work leaves the rest to its tenant's other requests, which cannot wait for the rate."""
 
 
 class Grant(Struct, frozen=True):
@@ -52,23 +55,47 @@ def forbidden_model() -> ApiError:
     return ApiError("permission_denied", "this key may not use that model", param="model")
 
 
+class Report(NamedTuple):
+    """The fields of a `GatewayStatus`."""
+
+    new_debts: dict[str, float]
+    known_debts: dict[str, float]
+    rates: dict[str, int]
+
+
 class Rates:
     """Counts a prompt when a ring is first asked for it, and an answer when it ends."""
 
     def __init__(self) -> None:
         self.debts = Debts()
-        self._unreported = defaultdict[str, float](float)
+        self.rate_of: Callable[[str], int | None] = lambda _: None
+        """A tenant's rate in the keys file. It applies to an old debt, even with no new request."""
+        self._unreported = Counter[str]()
+        """In tokens."""
+        self._counted_at: dict[str, int] = {}
+        """The newest rate of each tenant that has something to report."""
 
-    def wait_s(self, now: float, tenant: str, grant: Grant, *, is_resend: bool) -> float:
-        """How long until the tenant may begin another request."""
-        debt_s = self.debts.of(now, tenant) + self._unreported.get(tenant, 0)
-        return max(0, debt_s - BURST_S * (1 + is_resend)) if grant.tokens_per_minute else 0
+    def wait_s(self, now: float, tenant: str, grant: Grant, *, burst_s: float) -> float:
+        """How long until the tenant is no more than `burst_s` ahead of its rate."""
+        if not (rate := grant.tokens_per_minute):
+            return 0
+        debt_s = self.debts.of(now, tenant) * (self.debts.rates.get(tenant, rate) / rate)
+        return max(0, debt_s + 60 * self._unreported[tenant] / rate - burst_s)
 
     def count(self, tenant: str, grant: Grant, tokens: int) -> None:
         if grant.tokens_per_minute:
-            self._unreported[tenant] += 60 * tokens / grant.tokens_per_minute
+            self._unreported[tenant] += tokens
+            self._counted_at[tenant] = grant.tokens_per_minute
 
-    def report(self, now: float) -> dict[str, float]:
-        more, self._unreported = self._unreported, defaultdict(float)
-        self.debts.add(now, more)
-        return more
+    def report(self, now: float, is_first: bool) -> Report:
+        """A new debt of 0 tells of a new rate."""
+        rates, self._counted_at = self._counted_at, {}
+        for tenant in self.debts.unpaid(now):
+            if (rate := self.rate_of(tenant)) and rate != self.debts.rates.get(tenant, rate):
+                rates[tenant] = rate
+        self.debts.add(now, dict.fromkeys(rates, 0), rates)
+        known = self.debts.unpaid(now) if is_first else {}
+        more = {tenant: 60 * self._unreported[tenant] / rate for tenant, rate in rates.items()}
+        self._unreported.clear()
+        self.debts.add(now, more, rates)
+        return Report(more, known, dict(self.debts.rates) if is_first else rates)

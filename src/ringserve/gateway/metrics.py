@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from itertools import islice
 from typing import Any, get_args
 
 from ringserve.gateway.core import Gateway
@@ -16,6 +17,8 @@ from ringserve.system.metrics import Counters, Gauges, Histograms, Kind, Metric,
 
 MODEL = "model_name"
 OWN = "ringserve_gateway"
+MAX_TENANTS = 1000
+"""A page has the lines of so many tenants, the most recently active. All are still counted."""
 Fields = Iterable[tuple[Kind, str, str, str]]
 """Each metric's kind, name and help, and the field of a tally that it shows."""
 
@@ -140,19 +143,24 @@ class _Lines:
         yield family(Counters, f"{OWN}_errors", "Errors sent.", [MODEL, "code"], errors)
 
     def tenants(self, only: str | None) -> Iterator[Metric]:
-        def shown(series: Mapping[tuple[str, str], object]) -> dict[tuple[str, str], object]:
-            return {key: each for key, each in series.items() if only in (None, key[0])}
-
-        tally, text = self._core.tally, "Errors sent before any token."
-        yield family(Counters, f"{OWN}_refusals", text, ["tenant", "code"], shown(tally.refusals))
-        by = ["tenant", "tier"]
-        yield from _families(f"{OWN}_tenant_", TENANT_FIELDS, by, shown(tally.tenants))
+        tallies, text = self._core.tally.tenants, "Errors sent before any token."
+        names = islice(reversed(tallies), MAX_TENANTS) if only is None else [only]
+        shown = [(name, tallies[name]) for name in names if name in tallies]
+        refusals = {(name, code): n for name, each in shown for code, n in each.refusals.items()}
+        yield family(Counters, f"{OWN}_refusals", text, ["tenant", "code"], refusals)
+        tiers = {(name, tier): own for name, each in shown for tier, own in each.tiers.items()}
+        yield from _families(f"{OWN}_tenant_", TENANT_FIELDS, ["tenant", "tier"], tiers)
 
     def generations(self) -> Iterator[Metric]:
         name, by = f"{OWN}_generation_", ["generation"]
         # A series that begins at 0 lets a rate see its first increase.
         unused = {number: GenerationTally() for number in (0, *self._core.rings.generations)}
-        tallies = (unused | self._core.tally.generations).items()
+        models = self._core.tally.generation_models
+        tallies = [
+            (number, each)
+            for number, each in (unused | self._core.tally.generations).items()
+            if not number or self._grant.allows(models.get(number, ""))
+        ]
         ended = {(n, how): each.endings[how] for n, each in tallies for how in get_args(Ending)}
         yield family(Counters, f"{name}requests", "Ended requests.", [*by, "result"], ended)
         yield from _families(name, GENERATION_FIELDS, by, {(n,): each for n, each in tallies if n})

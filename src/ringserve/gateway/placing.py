@@ -16,16 +16,17 @@ from ringserve.gateway.backlog import Backlog
 from ringserve.gateway.balance import is_in_vain
 from ringserve.gateway.births import Births
 from ringserve.gateway.copies import Copy, Scope
-from ringserve.gateway.grants import forbidden_model, revoked_key
+from ringserve.gateway.grants import BURST_S, FLEX_BURST_S, forbidden_model, revoked_key
 from ringserve.gateway.instructions import Instruction, Placed, ToHead, Tokenize
 from ringserve.gateway.pacing import Pacing
 from ringserve.gateway.questions import Questions
 from ringserve.gateway.releases import Releases
 from ringserve.gateway.requests import Draft, KeyState, Request, opening
-from ringserve.gateway.resuming import holder, mark_of
+from ringserve.gateway.resuming import holder, is_true_resume, mark_of
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.gateway.roster import Roster, usage_of
 from ringserve.gateway.routing import Router
+from ringserve.gateway.seals import sealed_nonce
 from ringserve.gateway.states import AWAITS_REPLY, State
 from ringserve.gateway.tally import Tally
 from ringserve.protocol.sessions import Resume
@@ -86,12 +87,16 @@ class Placer:
         is_known = model in self._rings.names or self._rings.of(model)
         return forbidden_model() if is_known and not grant.allows(model) else None
 
-    def place_waiting(self, now: float) -> None:
+    def place_waiting(self, now: float, *, is_tick: bool = False) -> None:
+        """At a tick the rings are as they were, so work that awaits its rate skips them."""
         self._inline_left = INLINE_BURST
         self._releases.recount()
         # Streams that have begun go first, and of those the ones that are cheapest to replay.
         for request in sorted(self.roster.waiting.values(), key=lambda r: (not r.made, r.rows)):
-            self._retry(now, request)
+            if is_tick and self._awaits_rate(now, request):
+                request.await_room(now)
+            else:
+                self._retry(now, request)
         self._inline_left = math.inf
         self._backlog.recount(self.roster.waiting.values())
 
@@ -147,6 +152,10 @@ class Placer:
         ring = holder(self._rings, request) or self._router.choose(now, request)
         return None if ring and request.ring and ring.may_share_the_pause_of(request.ring) else ring
 
+    def _awaits_rate(self, now: float, request: Request) -> bool:
+        has_waited = request.is_flex and request.state is State.NEEDS_ROOM
+        return has_waited and not self.check_rights(request) and self._rate_wait_s(now, request) > 0
+
     def _retry(self, now: float, request: Request) -> None:
         if not self._stays(request) and request.state not in AWAITS_REPLY:
             self.place(now, request)
@@ -168,7 +177,8 @@ class Placer:
             return State.NEEDS_HORIZON
         if not is_granted:
             return request.await_room(now)
-        prompt = self._prompt(now, request, chosen.generation)
+        is_sealed = self._seal(request, chosen.generation)
+        prompt = self._prompt(now, request, chosen.generation) if is_sealed else None
         if prompt is None:
             return State.TOKENIZING
         ring = holder(self._rings, request) or self._releases.ring_for(now, request, chosen)
@@ -191,14 +201,44 @@ class Placer:
         """False if flex work must wait for its tenant's rate. Any other obstacle is raised."""
         if request.made:
             return True
-        arrival, grant, is_resend = request.arrival, request.grant, request.origin is not None
-        grant.check(generation, is_named=bool(arrival.generation) and not is_resend)
-        wait_s = self.roster.rates.wait_s(now, arrival.tenant, grant, is_resend=is_resend)
-        is_over = wait_s > 0 and not request.session
-        if is_over and not request.is_flex:
-            text = f"this key may use {grant.tokens_per_minute:,} tokens a minute"
+        request.grant.check(generation, is_named=self._names(request, generation))
+        wait_s = self._rate_wait_s(now, request)
+        if wait_s and not request.is_flex:
+            text = f"this key may use {request.grant.tokens_per_minute:,} tokens a minute"
             raise ApiError("rate_limit_exceeded", text, retry_after_s=wait_s)
-        return not is_over
+        return not wait_s
+
+    def _names(self, request: Request, generation: Generation) -> bool:
+        """Whether its client has chosen the generation, by a header or by editing an id.
+
+        Ids are doubted only while a canary has no share. With one, any client can draw it.
+        """
+        if not request.origin:
+            return bool(request.arrival.generation)
+        if request.key_state is KeyState.BOUND or generation.load.share != 0:
+            return False
+        sealed = sealed_nonce(self._rings.cluster_id, request, generation.load)
+        return request.nonce != sealed and not is_true_resume(self._rings, request)
+
+    def _rate_wait_s(self, now: float, request: Request) -> float:
+        if request.session:
+            return 0
+        leaves_room = request.is_flex and not request.grant.flex
+        burst_s = 2 * BURST_S if request.origin else FLEX_BURST_S if leaves_room else BURST_S
+        return self.roster.rates.wait_s(now, request.arrival.tenant, request.grant, burst_s=burst_s)
+
+    def _seal(self, request: Request, generation: Generation) -> bool:
+        """Seal a request that a canary has drawn. False while its old id's prompt is being made."""
+        is_free = not (request.arrival.key or request.made or request.is_named)
+        if is_free and generation.is_canary and not request.grant.canaries:
+            nonce = sealed_nonce(self._rings.cluster_id, request, generation.load)
+            if nonce != request.nonce:
+                if request.has_tokenizer_job:
+                    return False
+                self.roster.start_over(request)
+                request.nonce = nonce
+                request.rename(request.input_hash, request.born or 0)
+        return True
 
     def _wait_for_ring(self, now: float, request: Request) -> State:
         """Return the request's next state, or raise if too many wait."""
@@ -266,7 +306,7 @@ class Placer:
         if request.cached_on and not request.cached_on.healthy:
             request.cached_on.fled[client] = request.made
         is_holder = ring is holder(self._rings, request)
-        if not request.session:
+        if not (request.session or is_true_resume(self._rings, request)):
             self.roster.rates.count(request.arrival.tenant, request.grant, request.rows)
         request.note_session(now, ring, self._random.randrange(1, 1 << 63))
         request.began = request.began or self.births.arrived_at(request)

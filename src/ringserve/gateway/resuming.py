@@ -32,6 +32,16 @@ def holder(rings: Rings, request: Request) -> RingView | None:
     return next(filter(_can_resume, named), None)
 
 
+def is_true_resume(rings: Rings, request: Request) -> bool:
+    """Whether its event id shows that a ring of its generation has begun this very request."""
+    position = request.arrival.position
+    generation = position and rings.generations.get(position.completion.generation)
+    if not (position and generation):
+        return False
+    placements = *(view.id for view in generation.rings), *generation.broken
+    return any(position.ring == mark_of(rings, ring, request) for ring in placements)
+
+
 def follows_loss(now: float, rings: Rings, request: Request) -> bool:
     """Whether this resumes a stream that may have lost its ring along with its gateway.
 

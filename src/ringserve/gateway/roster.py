@@ -76,7 +76,8 @@ class Roster:
         request.note_end()
         arrival = request.arrival
         known = arrival.position.end if arrival.position else 0
-        self.rates.count(arrival.tenant, request.grant, max(0, request.made - known))
+        billed_from = max(known, request.draft.uncounted if request.draft else 0)
+        self.rates.count(arrival.tenant, request.grant, max(0, request.made - billed_from))
         self.conclude(request, result)
         self.emptied |= request.state in WAITING and request.wanted is not None
         self.move(request, State.CLOSED)

@@ -127,6 +127,8 @@ class Shell:
         self._settings = settings
         known = settings.state.read()
         self._core = Gateway(clock.now(), Random(), known, _conversations(), identity.cluster.id)
+        if keys := settings.access.keys:
+            self._core.roster.rates.rate_of = keys.rate_of
         files = raise_file_limit()
         connections = min(MAX_CONNECTIONS, files - min(SPARE_FILES, files // 2))
         if connections < MAX_CONNECTIONS:

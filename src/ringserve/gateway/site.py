@@ -53,7 +53,7 @@ MAX_KEY_BYTES = 255
 INLINE_BYTES = 64 << 10
 """A larger body is parsed away from the streams."""
 TURN_S = 0.02
-"""Any other waits for the next turn of the event loop, once this one has parsed for so long."""
+"""Any other, or a scrape, waits for the next turn of the event loop once this one is so long."""
 BACKLOG_S = 3.0
 """It is refused after so much processor time. A stalled machine thus refuses no burst."""
 PARSE_S = 30.0
@@ -138,7 +138,7 @@ class Site:
         self.parse_pool = ParsePool(self._weight)
         self._memo = Memo()
         self._parsing: dict[Exchange, tuple[Connection, float]] = {}
-        """The requests that the pool has and the core has not, and since when."""
+        """The requests that wait for the pool or for their turn, and since when."""
         self._spent_s = 0.0
         self._kept_alive_at = clock.now()
         self._logged_at: dict[str, float] = {}
@@ -382,7 +382,8 @@ class Site:
         elif exchange.target in POSTS:
             self._post(connection, exchange)
         elif exchange.target == METRICS:
-            connection.respond(200, METRICS_TYPE, self._metrics(exchange.tenant, grant))
+            self._parsing[exchange] = connection, clock.now()
+            self._in_turn(connection, exchange, partial(self._scrape, connection, exchange, grant))
         elif _is_health(exchange.target) and not self._is_healthy(exchange.target):
             # A balancer's probe is no request, so this counts as no error.
             _send_error(connection, ApiError("no_ring", "no ring can answer now"))
@@ -412,25 +413,31 @@ class Site:
         if len(exchange.body) > INLINE_BYTES:
             self.parse_pool.add(tenant, exchange, work, partial(self._submit, connection, exchange))
         else:
-            self._parse_in_turn(connection, exchange, work, time.thread_time() + BACKLOG_S)
+            self._in_turn(connection, exchange, partial(self._parse, connection, exchange, work))
 
-    def _parse_in_turn(
-        self, connection: Connection, exchange: Exchange, work: Callable[[], Arrival], due_s: float
+    def _parse(
+        self, connection: Connection, exchange: Exchange, work: Callable[[], Arrival]
+    ) -> None:
+        result, _ = timed(work)
+        assert not isinstance(result, Postponed), "only the pool's jobs are postponed"
+        self._submit(connection, exchange, result)
+
+    def _in_turn(
+        self, connection: Connection, exchange: Exchange, work: Callable[[], None], due_s: float = 0
     ) -> None:
         """The loop runs callbacks in order, and ahead of new requests, so none is overtaken."""
         if exchange not in self._parsing:
             return
         loop, began = asyncio.get_running_loop(), clock.now()
+        due_s = due_s or time.thread_time() + BACKLOG_S
         if time.thread_time() > due_s and not self._busy_connections.is_small(exchange.tenant):
             self._submit(connection, exchange, _too_busy())
         elif self._spent_s > TURN_S:
-            loop.call_soon(self._parse_in_turn, connection, exchange, work, due_s)
+            loop.call_soon(self._in_turn, connection, exchange, work, due_s)
         else:
             if not self._spent_s:
                 loop.call_soon(self._end_turn)
-            result, _ = timed(work)
-            assert not isinstance(result, Postponed), "only the pool's jobs are postponed"
-            self._submit(connection, exchange, result)
+            work()
             self._spent_s += clock.now() - began
 
     def _weight(self, tenant: str) -> float:
@@ -515,13 +522,15 @@ class Site:
         work = partial(job.answer, tokenizer, generation.context_tokens)
         self.parse_pool.add(exchange.tenant, exchange, work, partial(done, generation.number))
 
-    def _metrics(self, tenant: str, grant: Grant) -> bytes:
-        keys = self._keys
+    def _scrape(self, connection: Connection, exchange: Exchange, grant: Grant) -> None:
+        del self._parsing[exchange]
+        keys, tenant = self._keys, exchange.tenant
         # Loopback earns no more, since a proxy there need not say that it is one.
         only = None if keys is None or tenant in keys.monitors else tenant
         grant = grant if only else Grant()
         held_bytes = self._memory.used + self._strangers.used
-        return metrics.render(self._core, len(self.connections), held_bytes, only, grant)
+        page = metrics.render(self._core, len(self.connections), held_bytes, only, grant)
+        connection.respond(200, METRICS_TYPE, page)
 
     def _is_healthy(self, path: bytes) -> bool:
         return self._core.healthy if path == HEALTH else self._core.serves(_name_in(path, HEALTH))

@@ -81,6 +81,13 @@ class TenantTally:
 
 
 @dataclass(slots=True)
+class TenantTallies:
+    tiers: defaultdict[str, TenantTally] = field(default_factory=lambda: defaultdict(TenantTally))
+    refusals: Counter[str] = field(default_factory=Counter)
+    """By error code."""
+
+
+@dataclass(slots=True)
 class Tally:
     """Flex work counts only by tenant, so that it is no load and fires no alert."""
 
@@ -90,27 +97,32 @@ class Tally:
     stale_messages: int = 0
     errors: Counter[str] = field(default_factory=Counter)
     """By error code."""
-    refusals: Counter[tuple[str, str]] = field(default_factory=Counter)
-    """By tenant and error code."""
-    tenants: defaultdict[tuple[str, str], TenantTally] = field(
-        default_factory=lambda: defaultdict(TenantTally)
-    )
-    """By tenant and tier."""
+    tenants: dict[str, TenantTallies] = field(default_factory=dict)
+    """The one whose counts have changed most recently is last."""
     models: dict[str, ModelTally] = field(default_factory=dict)
     generations: defaultdict[int, GenerationTally] = field(
         default_factory=lambda: defaultdict(GenerationTally)
     )
     """Generation 0 has the requests that ended before they had one."""
+    generation_models: dict[int, str] = field(default_factory=dict)
     recent: RecentTraffic = field(default_factory=RecentTraffic)
 
     def follow(self, rings: Rings) -> None:
         """Count for the models that are in force, and forget generations that ended long ago."""
         names = (*rings.names, *(each.model for each in rings.generations.values()))
         self.models = {name: self.of_model(name) for name in names}
-        self.recent.follow({number: each.model for number, each in rings.generations.items()})
+        in_force = {number: each.model for number, each in rings.generations.items()}
+        self.recent.follow(in_force)
         ended = sorted(self.generations.keys() - rings.generations.keys() - {0})
         for number in ended[:-MAX_GENERATIONS]:
             del self.generations[number]
+        kept = {n: name for n, name in self.generation_models.items() if n in self.generations}
+        self.generation_models = kept | in_force
+
+    def _of_tenant(self, name: str) -> TenantTallies:
+        tallies = self.tenants.pop(name) if name in self.tenants else TenantTallies()
+        self.tenants[name] = tallies
+        return tallies
 
     def of_model(self, model: str) -> ModelTally:
         """A name that only a client has used is counted nowhere."""
@@ -137,7 +149,7 @@ class Tally:
         who = request.arrival.tenant, "flex" if request.is_flex else "default"
         row = TenantRow(*who, 1, prompt_tokens, draft.completion_tokens, first_token_s, mean_gap_s)
         self.recent.answers.append(row)
-        tenant = self.tenants[who]
+        tenant = self._of_tenant(row.tenant).tiers[row.tier]
         tenant.prompt_tokens += prompt_tokens
         tenant.generation_tokens += draft.completion_tokens
         tenant.first_token_s.observe(first_token_s)
@@ -170,7 +182,7 @@ class Tally:
         self, now: float, generation: int, tenant: str, error: ApiError, *, flex: bool = False
     ) -> None:
         """An error was sent in place of an answer. A client's mistake is no generation's fault."""
-        self.refusals[tenant, error.code] += 1
+        self._of_tenant(tenant).refusals[error.code] += 1
         if flex:
             return
         self.errors[error.code] += 1

@@ -5,6 +5,7 @@
   settings are judged apart, so that changes to other lines cannot put a revocation off. Only a
   file that was overwritten in place, and still grows, is waited for: while it gets its old keys
   back, or is shorter than before and has not been closed.
+- Only the lines that have changed are parsed again, so a revocation is as quick in a large file.
 - No error quotes the file. A key may stand anywhere in a broken one, even as a name.
 - The more of the gateway's memory or connections is in use, the less one tenant may hold. So a
   flood is refused while there is still room for other tenants.
@@ -17,7 +18,9 @@ import tomllib
 from codecs import BOM_UTF8
 from collections import Counter, deque
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import cached_property
 from hashlib import sha256
 from itertools import pairwise
 from pathlib import Path
@@ -45,6 +48,9 @@ GREED = 4
 """A tenant may hold this many times what is free. So one alone leaves a fifth for the others."""
 MAX_NAME_BYTES = 512
 """A stream's bill, with its tenant's name, must fit a slot of `usage.streams`."""
+_TABLE = re.compile(rb"^(?=[ \t]*\[)", re.M)
+_LINE = re.compile(rb"""^(?=[ \t]*(?:[\w-]+|"[^"\n]*"|'[^'\n]*')[ \t]*=)""", re.M)
+"""Where a tenant's table begins, and before the first of those, a tenant's line."""
 _DIGESTED = "models", "tokens_per_minute", "canaries", "flex"
 _ADVICE = 'write tenant = "key"'
 
@@ -54,7 +60,7 @@ V = TypeVar("V")
 log = logging.getLogger(__name__)
 
 
-class Tenant(Struct, frozen=True):
+class Tenant(Struct, frozen=True, dict=True):
     """A tenant's table in the keys file."""
 
     key: Any
@@ -73,7 +79,7 @@ class Tenant(Struct, frozen=True):
     def keys(self) -> list[Any]:
         return self.key if isinstance(self.key, list) else [self.key]
 
-    @property
+    @cached_property
     def grant(self) -> Grant:
         share = Share(self.weight, self.sessions or 0, self.cache_rows or 0)
         return Grant(self.models, self.tokens_per_minute, self.canaries, self.tier == "flex", share)
@@ -85,6 +91,32 @@ class _Reading:
     """By the hash of each key."""
     settings: dict[str, Tenant]
     """Without the keys."""
+
+
+class _Reader:
+    """Reads a file in parts, and remembers what each part of the last one said."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._parts: dict[bytes, _Reading] = {}
+
+    def read(self, data: bytes) -> _Reading:
+        lines, *tables = _TABLE.split(data)
+        parts = *_LINE.split(lines), *tables
+        with suppress(_BrokenError):
+            self._parts = {
+                part: self._parts.get(part) or _reading(*_parse(part))
+                for part in parts
+                if part.strip(b" \t\n")
+            }
+            found = [self._parts[part] for part in parts if part in self._parts]
+            tenants = [pair for each in found for pair in each.tenants.items()]
+            settings = [pair for each in found for pair in each.settings.items()]
+            whole = _Reading(dict(tenants), dict(settings))
+            if found and (len(whole.tenants), len(whole.settings)) == (len(tenants), len(settings)):
+                return whole
+        # Parts that overlap, or fail alone, may be valid together. And only this can name a line.
+        return _reading(*_parse_file(self._path, data))
 
 
 class ApiKeys:
@@ -100,7 +132,8 @@ class ApiKeys:
         self._writers = Writers(path)
         self._old_length = 0
         """From before that save, until its writer closes the file. Later lines are appended."""
-        self._found: _Reading | str = (first := _reading(path, self._data))
+        self._reader = _Reader(path)
+        self._found: _Reading | str = (first := self._reader.read(self._data))
         """What `_data` says, or what is wrong with it."""
         self._looks = deque([first], SETTLED_LOOKS)
         """The latest that found a valid file."""
@@ -125,6 +158,9 @@ class ApiKeys:
         """A key that has gone to another tenant counts as revoked."""
         key = _hash_in(authorization)
         return lambda: self.grants.get(tenant) if self._tenants.get(key) == tenant else None
+
+    def rate_of(self, tenant: str) -> int | None:
+        return self.grants.get(tenant, Grant()).tokens_per_minute
 
     def refresh(self) -> None:
         """Call every `files.LOOK_S`. This blocks, and may run beside the other methods."""
@@ -176,7 +212,7 @@ class ApiKeys:
             self._old_length = 0 if has_closed else len(self._data)
         if data != self._data:
             try:
-                self._found = _reading(self._path, data)
+                self._found = self._reader.read(data)
             except RingserveError as error:
                 self._found = str(error)
             self._data = data
@@ -228,8 +264,7 @@ def _read(path: Path) -> tuple[bytes, int]:
         raise RingserveError(f"cannot read the API keys: {error}") from error
 
 
-def _reading(path: Path, data: bytes) -> _Reading:
-    entries, tenants = _parse_file(path, data)
+def _reading(entries: dict[str, Tenant], tenants: dict[bytes, str]) -> _Reading:
     return _Reading(tenants, {name: replace(entry, key=None) for name, entry in entries.items()})
 
 
@@ -293,8 +328,9 @@ def _entry(text: str, tenant: str, value: object) -> Tenant:
             raise _BrokenError(why, _line_of(text, tenant, name))
         try:
             msgspec.convert({"key": "", name: setting}, Tenant)
-        except msgspec.ValidationError as error:  # It names the types, and not the value.
-            raise _BrokenError(str(error), _line_of(text, tenant, name)) from None
+        except msgspec.ValidationError as error:  # Only for a choice does it quote the value.
+            why = '`tier` must be "default" or "flex"' if name == "tier" else str(error)
+            raise _BrokenError(why, _line_of(text, tenant, name)) from None
     if "key" not in fields:
         raise _BrokenError("this tenant has no `key`", _line_of(text, tenant))
     return msgspec.convert(fields, Tenant)

@@ -252,8 +252,8 @@ class Loader:
             self._news |= node.hear(message)
             self._asking[link] = node
             if isinstance(message, control.GatewayStatus):
-                self._debts.raise_to(now, message.known_debts)
-                self._debts.add(now, message.new_debts)
+                self._debts.raise_to(now, message.known_debts, message.rates)
+                self._debts.add(now, message.new_debts, message.rates)
             if node.role == "agent" and node.has(0):
                 self.fleet.caught_up.add(node.name)
 
@@ -573,9 +573,11 @@ class Loader:
             if node.asked_at is not None:
                 rings = self._recovering if node.role == "gateway" else ()
                 awaited = self._awaited if rings else ()
-                owed = debts if node.role == "gateway" else {}
+                owed, rates = (
+                    (debts, dict(self._debts.rates)) if node.role == "gateway" else ({}, {})
+                )
                 current = control.Current(
-                    node.asked_at, rings, unix_time, awaited=awaited, debts=owed
+                    node.asked_at, rings, unix_time, awaited=awaited, debts=owed, rates=rates
                 )
                 self._review.messages.append((node.link, current))
                 node.asked_at = None

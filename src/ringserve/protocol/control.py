@@ -297,6 +297,8 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     """By tenant, since its last status: see `protocol.rates`."""
     known_debts: dict[str, float] = {}
     """Without those, and only in a link's first status, since a new loader has none."""
+    rates: dict[str, int] = {}
+    """What both kinds of debt are reckoned at."""
     tenants: tuple[TenantRow, ...] = ()
 
 
@@ -320,7 +322,8 @@ class Current(Struct, frozen=True, tag=True):
     lease_s: float = 0
     """A gateway may admit requests for this long after `asked_at`: see `protocol.lease`."""
     debts: dict[str, float] = {}
-    """For a gateway, by tenant: see `protocol.rates`."""
+    rates: dict[str, int] = {}
+    """Both are for a gateway, and by tenant: see `protocol.rates`."""
 
 
 class Hold(Struct, frozen=True, tag=True):
