@@ -8,6 +8,7 @@ import pytest
 
 from ringserve.gateway.api.ids import parse_completion_id
 from ringserve.proof.simulator.aims import AIMS, aim_of
+from ringserve.proof.simulator.periods import Periods
 from ringserve.proof.simulator.run import simulate, write_models
 from ringserve.proof.simulator.usage import Usage
 from ringserve.usage.search import Search
@@ -236,6 +237,7 @@ def test_a_wrong_line_of_a_request_is_caught(case, models, seed_with_answers, mo
         for generation in 1, 2:  # Of no layers, so that no stage's total has them.
             self._runs[generation, range(0)] = [(UNREPORTED, generation + at) for at in range(5)]
 
+    monkeypatch.setattr(Periods, "probe", lambda *_: None)  # It would find the made-up request.
     monkeypatch.setattr(Search, "_lines", forged)
     monkeypatch.setattr(Usage, "__init__", with_its_rows)
     failure = simulate(seed_with_answers, models).failure
