@@ -563,3 +563,28 @@ def test_a_stream_goes_on_when_its_outgoing_placement_is_put_back_in_force():
     rig.hear(Ended(opened.ring, opened.session, "lost"))
     rig.report(1, "a")
     assert [(each.ring, each.generated) for each in rig.opens[1:]] == [(opened.ring, 2)]
+
+
+def test_prompts_in_line_for_a_link_that_moves_are_not_told_that_there_is_no_ring():
+    rig = Rig(load(1, a=SERVING))
+    rig.links_drain = False
+    clients = [rig.ask(system="a " * 8000) for _ in range(120)]
+    while len(rig.opens) < len(clients) and not clients[-1].code:
+        rig.wait(LIMITS.queue_s / 2)
+        rig.call("head_drained", "a")
+    assert {client.code for client in clients} == {None}
+
+
+@pytest.mark.parametrize("has_started", [False, True])
+def test_the_next_head_hears_how_long_a_prompt_has_waited_on_rings_that_worked(has_started):
+    rig = Rig(load(1, a=SERVING))
+    rig.ask()
+    [first] = rig.opens
+    for _ in range(20):
+        rig.wait(1)
+        prefill_s = {first.session: 0} if has_started else {}
+        rig.hear(Progress(first.ring, [first.session], [], prefill_s))
+    rig.wait(9)
+    rig.hear(Ended(first.ring, first.session, "lost"))
+    rig.wait(1)
+    assert rig.opens[-1].resumed and rig.opens[-1].queued_s == (0 if has_started else 20)

@@ -142,3 +142,35 @@ def share_late_after_two_minutes(losses):
 def test_first_tokens_are_on_time_two_minutes_after_losses_near_capacity():
     assert share_late_after_two_minutes(losses=[]) < 0.05
     assert share_late_after_two_minutes(losses=[60, 20]) < 0.05
+
+
+def test_a_prompt_that_still_lacks_room_is_refused_before_its_gateway_would_send_a_200():
+    ring = Pipeline(2, step_s=0.02, cache_rows=6000)
+    ring.offer(1, 20, 5, 3000, 5)
+    ring.run(30)
+    ring.ask(3000, 2900)
+    ring.offer(4, 70, 20, 2)
+    ring.run(1)
+    held = ring.ask(3500, 3000, 5)
+    ring.run(70)
+    assert held.ended == "overloaded" and held.ended_at - held.arrived < ANNOUNCE_S
+
+
+def test_a_ring_that_is_slower_than_its_costs_say_refuses_before_a_200():
+    def starve():
+        ring.stopped = ring.now % 2 > 0.2
+        ring.after(0.05, starve)
+
+    ring = slow_ring()
+    ring.after(10, starve)
+    loop(ring, [(120, 80)])
+    refused = [each for each in ring.requests.values() if each.ended]
+    assert max(each.ended_at - each.arrived for each in refused) < ANNOUNCE_S
+
+
+def test_a_lost_ring_does_not_restart_the_wait_of_a_prompt_that_has_not_started():
+    ring = slow_ring()
+    ring.ask(100_000, 5, generated=1)
+    prompt = ring.ask(100, 5, resumed=True, queued_s=50)
+    ring.run(70)
+    assert prompt.ended == "overloaded" and prompt.ended_at - prompt.arrived < 11

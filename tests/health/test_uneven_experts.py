@@ -12,7 +12,6 @@ from ringserve.rows import BLOCK_ROWS, ENTRY
 from ringserve.system import clock
 from tests.backends.models import QWEN3_MOE, tiny_model
 from tests.health.scenes import loaded, spares
-from tests.known.marks import known
 from tests.safeguards.rig import Follower
 
 ALIKE, VARIED = [7] * 16, range(16)
@@ -103,7 +102,6 @@ def test_time_with_no_processor_is_reported_as_a_stop(tmp_path, monkeypatch, eng
     assert step(tmp_path, VARIED).stopped_s > 1000
 
 
-@known("torch's threads have one processor clock together")
 def test_a_stop_shows_though_several_threads_ran_beside_it(tmp_path, monkeypatch):
     """Four threads run for a quarter of the time."""
     pytest.importorskip("torch")

@@ -12,7 +12,8 @@ A dense model is judged as before.
 [On real processes](../../experiments/stuttering_experts.py) the host was replaced after 46 s. Before, nothing had moved or shown in 70 s.
 Each is one run. That scene is no test, since it depends on timing.
 
-**Still open.** The torch engine's work is in a pool of threads, so its clock is the whole process's, and several threads hide a short stop.
-`test_a_stop_shows_though_several_threads_ran_beside_it` is expected to fail. Dividing by the threads would take a small batch for a stop.
+**The torch engine** works in a pool of threads, and at first used the whole process's clock, in which several threads hid a short stop.
+Dividing by the threads would take a small batch for a stop. Since 0.15.0 each task reads its own thread's clock, and each operation counts
+for its busiest thread. `test_a_stop_shows_though_several_threads_ran_beside_it` shows that.
 
 **Cost.** Two readings of a clock in each pass.

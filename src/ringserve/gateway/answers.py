@@ -167,7 +167,7 @@ class Answers:
         for session in message.sessions:
             request = self._roster.sessions.get(session)
             if request and request.ring and admits(request.ring.id, message.ring):
-                request.progress_at = now
+                request.note_progress(now)
                 if session in message.prefill_s:
                     request.note_prefill(now - message.prefill_s[session])
                 made, losses = request.losses

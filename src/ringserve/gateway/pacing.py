@@ -22,6 +22,8 @@ class Pacing:
         self._sent: Counter[str] = Counter()
         """The bytes for each host since its link was last seen to drain."""
         self._queues: defaultdict[str, dict[int, None]] = defaultdict(dict)
+        self.drained_at: dict[str, float] = {}
+        """When each link last took more, which brings all that wait for it nearer."""
 
     def must_wait(self, host: str, client: int) -> bool:
         """Return whether the host's link is full, and if so queue the client for it."""
@@ -34,9 +36,10 @@ class Pacing:
         if self._sent[host] >= WINDOW_BYTES:
             self._out.append(Drain(host))
 
-    def drained(self, host: str) -> Iterator[int]:
+    def drained(self, now: float, host: str) -> Iterator[int]:
         """Yield the clients in line, for as long as there is room. Some may have left."""
         del self._sent[host]
+        self.drained_at[host] = now
         queue = self._queues[host]
         while queue and self._sent[host] < WINDOW_BYTES:
             del queue[client := next(iter(queue))]
@@ -45,3 +48,4 @@ class Pacing:
     def forget(self, host: str) -> None:
         del self._sent[host]
         self._queues.pop(host, None)
+        self.drained_at.pop(host, None)

@@ -101,7 +101,7 @@ class Placer:
         self._backlog.recount(self.roster.waiting.values())
 
     def head_drained(self, now: float, host: str) -> None:
-        for client in self.pacing.drained(host):
+        for client in self.pacing.drained(now, host):
             if request := self.roster.waiting.get(client):
                 self._retry(now, request)
 
@@ -185,6 +185,7 @@ class Placer:
         if ring is None:
             return request.await_room(now)
         if self.pacing.must_wait(ring.head, request.arrival.client):
+            request.progress_at = max(request.progress_at, self.pacing.drained_at.get(ring.head, 0))
             return State.NEEDS_LINK
         if self.births.is_stale(now, request):
             if request.has_tokenizer_job:  # That prompt will have the seed of the present id.

@@ -26,6 +26,9 @@ from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Open, Tokens
 from ringserve.protocol.usage import CLOSE_S, NEVER, Delivery, Result, Sending
 
+PROGRESS_GAP_S = 1.5
+"""A working ring shows progress every second, so a longer gap was a pause or a recovery."""
+
 
 class Arrival(Struct, frozen=True):
     """What a client has asked for."""
@@ -171,6 +174,9 @@ class Request:
     attempts: int = 0
     """The sessions that it has had, less those that a head refused."""
     refusals: int = 0
+    queued_s: float = 0
+    """See `Open`."""
+    has_started: bool = False
     offered_at: float = 0
     """When a head was first asked to take it, since it last lost a session."""
     kept_on: RingView | None = None
@@ -306,8 +312,13 @@ class Request:
         self.losses = self.made, losses + 1 if made == self.made else 1
         self.offered_at = 0
 
+    def note_progress(self, now: float) -> None:
+        self.queued_s += min(now - self.progress_at, PROGRESS_GAP_S)
+        self.progress_at = now
+
     def note_prefill(self, began_at: float) -> None:
         """A prefill that was broken, or that repeats what the client has, counts as recovery."""
+        self.has_started = True
         if not (self.made or self.arrival.position) and began_at >= self.broken_at:
             self.arrival.account.enter(began_at, "prefill")
 
@@ -413,6 +424,7 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
         client_resumes=request.arrival.keeps_copy or request.arrival.position is not None,
         flex=request.is_flex,
         waited_s=max(0, now - request.token_at),
+        queued_s=0 if request.has_started else request.queued_s,
         began=began,
         age_s=max(0, began - request.born_at(draft.generation.load)) + CLOSE_S,
         in_service_at=in_service_at,

@@ -6,6 +6,7 @@ is late, and gets what the others leave. It is refused if it would wait for long
 share, over all generations on the devices, so a flood gets no other tenant refused.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 
@@ -45,6 +46,8 @@ class Admission:
     def __init__(self, work: Work) -> None:
         self._work = work
         self._steady_rate = Peak(RATE_FALL_S)
+        self._read_rate = Peak(RATE_FALL_S)
+        """The plain rows a second that the ring has really read. Replays do not lower it."""
 
     def judge(self, session: Session, limits: Limits, now: float) -> float | None:
         """Give a new session its deadline. To refuse it, return when its client should retry."""
@@ -178,6 +181,7 @@ class Admission:
     def tick(self, limits: Limits, passed_s: float, now: float) -> None:
         work, waiting, doors = self._work, self._work.devices.waiting, self._work.devices.doors
         self._steady_rate.follow(work.pace.prefill_rows_per_s, passed_s)
+        self._read_rate.follow(work.devices.prefilled.per_s(now), passed_s * (not waiting.replays))
         sessions: Counter[str] = Counter()
         for tenant in work.devices.tenants:
             sessions[tenant.name] += tenant.sessions
@@ -215,7 +219,8 @@ class Admission:
                 limits.queue_s, _length_s(each, limits)
             )
             # Whatever the excuse, a client that has had nothing gets its answer in a stated time.
-            if (open_s if each.resumed else waited_s) > limits.longest_wait_s:
+            queued_s = open_s + each.request.queued_s if each.resumed else waited_s
+            if queued_s > limits.longest_wait_s:
                 yield each
             elif not each.refusable or waited_s >= JUDGED_UNTIL_S:
                 continue
@@ -233,9 +238,13 @@ class Admission:
         waiting, tenant = self._work.devices.waiting, next(iter(old)).tenant
         queue = waiting.queues[tenant.name]
         row_s = self._queue_s(tenant, queue) / max(1, queue.rows) / shares.SURE_SPEED
-        rows = 0.0
+        rows, read_per_s = 0.0, max(1, shares.SURE_SPEED * self._read_rate.value)
         for each in queue.sessions:
-            if each in old and served_s + rows * row_s > each.silent_since + limits.longest_wait_s:
+            # The forecast knows of no wait for room, and of no ring that is starved of processors.
+            is_held = each.lacks_room or each.is_barred
+            seen_s = math.inf if is_held else rows / read_per_s
+            starts_at = served_s + max(rows * row_s, min(seen_s, JUDGED_AGAIN_S))
+            if each in old and starts_at > each.silent_since + limits.longest_wait_s:
                 yield each
             else:
                 rows += waiting.rows_for(each)

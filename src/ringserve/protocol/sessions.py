@@ -106,6 +106,8 @@ class Open(Struct, frozen=True, tag=True):
     """With `choices`, the parts of `cached`."""
     client_resumes: bool = False
     """Its client keeps a copy, or has resumed it before, so a drain waits `HOLD_S` for it."""
+    queued_s: Annotated[float, Meta(ge=0)] = 0
+    """For how long it has waited to start in earlier sessions, on rings that were working."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:

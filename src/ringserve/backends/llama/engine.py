@@ -5,6 +5,7 @@ Each is batch-invariant, but they differ from each other in the last bits, so a 
 
 import importlib
 import os
+import time
 from collections.abc import Iterable, Sequence
 from typing import ClassVar, Protocol
 
@@ -112,8 +113,6 @@ class Engine(Protocol):
     """
     experts_s: float
     """The time that the last `forward` spent in experts. It varies with how many the rows chose."""
-    processor_clock: int
-    """A clock that runs for as long as `forward` gets on, and stands while that is stopped."""
 
     def __init__(
         self,
@@ -139,6 +138,13 @@ class Engine(Protocol):
         """Run at most `MAX_BATCH_ROWS` rows through the layers. The next call reuses the result."""
 
     def logits(self, x: Floats) -> Floats: ...
+
+    def processor_s(self) -> float:
+        """A clock that runs for as long as `forward` gets on, and stands while that is stopped."""
+
+
+def thread_s() -> float:
+    return time.clock_gettime(time.CLOCK_THREAD_CPUTIME_ID)
 
 
 def engine_class() -> type[Engine]:

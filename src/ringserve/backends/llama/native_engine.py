@@ -7,7 +7,6 @@ vectors, which are small, are checked at the end of their layer.
 import enum
 import functools
 import itertools
-import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -17,7 +16,7 @@ import numpy.typing as npt
 from ringserve.backends.checked import Constants
 from ringserve.backends.interface import DAMAGED_CACHE, DAMAGED_WEIGHTS, DamagedError, Floats
 from ringserve.backends.llama.config import Config, Experts
-from ringserve.backends.llama.engine import ALL_LAYERS, Cache, Head, Weights, sums_of
+from ringserve.backends.llama.engine import ALL_LAYERS, Cache, Head, Weights, sums_of, thread_s
 from ringserve.backends.llama.kernel import kernel
 from ringserve.backends.llama.tensors import Layer, Mlp, Tensor
 from ringserve.backends.memory import aligned_copy, aligned_empty
@@ -51,7 +50,7 @@ class NativeEngine:
     has_bf16 = True
     stored: list[Floats] | None = None
     experts_s = 0.0
-    processor_clock = time.CLOCK_THREAD_CPUTIME_ID
+    processor_s = staticmethod(thread_s)
 
     def __init__(
         self,

@@ -1,6 +1,5 @@
 """A Llama model's layers with their cache, and the checks of the memory that they read."""
 
-import time
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
@@ -85,11 +84,12 @@ class LlamaSlice:
                     started -= clock.now()
                     yield x, table, tokens, attachments
                     started += clock.now()
-                entered, ran_s = clock.now(), self._processor_s()
+                entered, ran_s = clock.now(), self._engine.processor_s()
                 x[part] = self._engine.forward(table[part], x[part], layers)
                 stored[-1][1].extend(self._engine.stored or ())
                 layers_s += clock.now() - entered - self._engine.experts_s
-                stopped_s += max(0, clock.now() - entered - (self._processor_s() - ran_s))
+                ran_s = self._engine.processor_s() - ran_s
+                stopped_s += max(0, clock.now() - entered - ran_s)
             chosen = part.start + np.flatnonzero(table["flags"][part] & SAMPLE)
             if self._sampler and len(chosen):
                 if ALL_LAYERS not in groups:  # A step in between has made the sampler forget them.
@@ -115,9 +115,6 @@ class LlamaSlice:
         if self._sampler:
             for data in attachments:
                 self._sampler.attach(data)
-
-    def _processor_s(self) -> float:
-        return time.clock_gettime(self._engine.processor_clock)
 
     def _holds_last_run(self) -> bool:
         tables, passes = zip(*self._stored, strict=True)

@@ -10,9 +10,10 @@ import functools
 import itertools
 import platform
 import re
-import time
+import threading
 import warnings
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -23,7 +24,7 @@ from torch.nn import functional
 
 from ringserve.backends.interface import Floats, ModelError
 from ringserve.backends.llama.config import Config
-from ringserve.backends.llama.engine import ALL_LAYERS, CHOICE, Cache, Head, Weights
+from ringserve.backends.llama.engine import ALL_LAYERS, CHOICE, Cache, Head, Weights, thread_s
 from ringserve.backends.llama.fp8 import widened
 from ringserve.backends.llama.tensors import Layer, Mlp, Tensor
 from ringserve.backends.memory import aligned_copy
@@ -38,7 +39,6 @@ Tensors = dict[str, torch.Tensor]
 class TorchEngine:
     has_bf16 = False
     experts_s = 0.0
-    processor_clock = time.CLOCK_PROCESS_CPUTIME_ID
 
     def __init__(
         self,
@@ -60,6 +60,7 @@ class TorchEngine:
         ]
         self._rotary = torch.from_numpy(rotary)
         self._pool = ThreadPoolExecutor(threads, initializer=torch.set_num_threads, initargs=(1,))
+        self._pool_s = 0.0
         torch.set_num_threads(1)
         weights = [each for part in (*self._layers, self._head) for each in part.values()]
         for shape, weight in {each.shape[-2:]: each for each in weights if each.dim() > 1}.items():
@@ -99,18 +100,18 @@ class TorchEngine:
         self.stored = []
         self.experts_s = 0
         for layer, cache in zip(self._layers[layers], self._cache[layers], strict=True):
-            projected = self._pool.map(functools.partial(self._project, layer), tiles, rotations)
-            queries, keys, values = torch.split(torch.cat(list(projected))[:count], heads, dim=1)
+            projected = self._map(functools.partial(self._project, layer), tiles, rotations)
+            queries, keys, values = torch.split(torch.cat(projected)[:count], heads, dim=1)
             # Masking multiplies by zero, which would let an earlier owner's NaN through.
             cache[blocks[offsets == 0]] = 0
             cache[blocks, 0, :, offsets] = keys
             cache[blocks, 1, :, offsets] = values
             self.stored.append(torch.cat([keys, values], dim=1).flatten(1).numpy())
-            attended = self._pool.map(functools.partial(_attend, cache, queries), groups)
-            mixed = _tiles(torch.cat(list(attended)))
-            tiles = list(self._pool.map(functools.partial(_add_attention, layer), tiles, mixed))
+            attended = self._map(functools.partial(_attend, cache, queries), groups)
+            mixed = _tiles(torch.cat(attended))
+            tiles = self._map(functools.partial(_add_attention, layer), tiles, mixed)
             started = clock.now()
-            tiles = list(self._pool.map(functools.partial(self._add_mlp, layer), tiles))
+            tiles = self._map(functools.partial(self._add_mlp, layer), tiles)
             if "router" in layer:
                 self.experts_s += clock.now() - started
         return torch.cat(tiles)[:count].numpy()
@@ -119,7 +120,26 @@ class TorchEngine:
         def of_tile(tile: torch.Tensor) -> torch.Tensor:
             return functional.linear(self._norm(tile, self._head["norm"]), self._head["output"])
 
-        return torch.cat(list(self._pool.map(of_tile, _tiles(torch.tensor(x)))))[: len(x)].numpy()
+        return torch.cat(self._map(of_tile, _tiles(torch.tensor(x))))[: len(x)].numpy()
+
+    def processor_s(self) -> float:
+        return thread_s() + self._pool_s
+
+    def _map(
+        self, work: Callable[..., torch.Tensor], *parts: Iterable[object]
+    ) -> list[torch.Tensor]:
+        """Only the busiest thread's time counts. The sum of all would hide a stop."""
+        ran_s: defaultdict[int, float] = defaultdict(float)
+
+        def timed(*arguments: object) -> torch.Tensor:
+            started = thread_s()
+            result = work(*arguments)
+            ran_s[threading.get_ident()] += thread_s() - started
+            return result
+
+        results = list(self._pool.map(timed, *parts))
+        self._pool_s += max(ran_s.values(), default=0)
+        return results
 
     def _groups(self, table: Table) -> list[tuple[slice, slice, torch.Tensor]]:
         """For each block's rows: their place in the batch and in the block, and their blocks."""
