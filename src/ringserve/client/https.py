@@ -1,6 +1,7 @@
 """The control API's routes, and the calling end of them."""
 
 import inspect
+import math
 import secrets
 import ssl
 import time
@@ -9,10 +10,9 @@ from contextlib import closing
 from dataclasses import dataclass
 from functools import cached_property
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
-from itertools import cycle
 from pathlib import Path
 from typing import Any, Literal, get_args, get_type_hints
-from urllib.parse import urlencode, urlsplit
+from urllib.parse import SplitResult, urlencode, urlsplit
 
 import msgspec
 
@@ -89,8 +89,9 @@ class Https:
                 raise OptionError(f"a loader's URL needs https:// beyond loopback: {url.hostname}")
         if not (loaders and token.strip().isascii() and token.strip().isprintable()):
             raise OptionError("give a loader's URL, and a token of printable ASCII")
-        self._loaders = cycle(loaders)
-        self._loader = next(self._loaders)
+        self._loaders = loaders
+        self._answered = 0
+        """Which of them answered last. Calls in several threads share nothing else."""
         self._token = token.strip()
         self._tls = ssl.create_default_context(cafile=ca)
         self._patience_s = patience_s
@@ -100,14 +101,20 @@ class Https:
         headers = {"Authorization": f"Bearer {self._token}"}
         headers |= {"Idempotency-Key": secrets.token_hex(16), "Content-Type": "application/json"}
         given = {name: value for name, value in fields.items() if value is not None}
+        for name, value in given.items():
+            if isinstance(value, float) and not math.isfinite(value):  # JSON would have null.
+                raise ControlError(400, "invalid_request", f"`{name}` is {value}")
         target, body = f"{operation.path}?{urlencode(given)}", None
         if operation.verb == "POST":
             target, body = operation.path, msgspec.json.encode(given, enc_hook=str)
         give_up_at = time.monotonic() + self._patience_s
+        at, untrusted = self._answered, set()
         while True:
+            loader = self._loaders[at]
             try:
-                status, reply = self._send(operation.verb, target, body, headers)
+                status, reply = self._send(loader, operation.verb, target, body, headers)
                 if status == 200:
+                    self._answered = at
                     return msgspec.json.decode(reply, type=operation.result)
                 problem = msgspec.json.decode(reply, type=Error).error
                 if problem.code == "still_running":
@@ -116,19 +123,21 @@ class Https:
                 if status != 503:
                     raise ControlError(status, problem.code, problem.message)
                 why = problem.message
-            except ssl.SSLCertVerificationError:
-                raise
             except (OSError, HTTPException, msgspec.DecodeError) as error:
-                why = f"{self._loader.netloc}: {error}"
+                if isinstance(error, ssl.SSLCertVerificationError):
+                    untrusted.add(at)
+                    if len(untrusted) == len(self._loaders):
+                        raise
+                why = f"{loader.netloc}: {error}"
             if time.monotonic() > give_up_at:
                 raise NoLoaderError(f"no loader answers, so a change may or may not be made: {why}")
-            self._loader = next(self._loaders)
+            at = (at + 1) % len(self._loaders)
             time.sleep(RETRY_S)
 
     def _send(
-        self, verb: str, target: str, body: bytes | None, headers: dict[str, str]
+        self, url: SplitResult, verb: str, target: str, body: bytes | None, headers: dict[str, str]
     ) -> tuple[int, bytes]:
-        url, timeout = self._loader, HOLD_S + 5
+        timeout = HOLD_S + 5
         connection = HTTPConnection(url.netloc, timeout=timeout)
         if url.scheme == "https":
             connection = HTTPSConnection(url.netloc, timeout=timeout, context=self._tls)
