@@ -1,6 +1,7 @@
 """Flex requests wait where others are refused, and leave a draining ring if they may."""
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.gateway import metrics
 from ringserve.gateway.grants import Grant
@@ -116,3 +117,21 @@ def test_a_gateway_that_stops_waits_only_for_flex_work_that_has_begun():
     rig.core.stop()
     rig.wait(6)
     assert (begun.code, queued.code) == (None, "gateway_stopping")
+
+
+@pytest.mark.parametrize("withdrawn", ["rollback", "abort", "no share"])
+def test_keyed_flex_work_with_no_token_leaves_weights_that_it_would_not_get_now(withdrawn):
+    sound = load(1, a=SERVING)
+    beside = sound, load(2, share=1.0, b=SERVING)
+    rig = Rig(load(2, b=SERVING)) if withdrawn == "rollback" else Rig(*beside)
+    clients = [rig.ask(key=key, stream=False, **FLEX) for key in "ab"]
+    rig.give(rig.opens[0], 0)
+    if withdrawn == "rollback":
+        rig.assign(replace(load(2, b=RingState.DRAINING), rolled_back=True), load(3, a=SERVING))
+    elif withdrawn == "abort":
+        rig.assign(sound, load(2, share=1.0, b=RingState.DRAINING))
+    else:
+        rig.assign(sound, load(2, share=0.0, b=SERVING))
+    rig.wait(3)
+    assert [each.ring.ring for each in rig.opens] == ["b", "b", "a"]
+    assert not any(each.error for each in clients)

@@ -369,7 +369,17 @@ class Answers:
 def _leaves_drain(request: Request, router: Router) -> bool:
     """Whether flex work starts again elsewhere. With a key, another gateway may be answering it."""
     ring = request.ring
-    if not (ring and ring.leaving) or request.fixed is not None:
+    if not ring or request.fixed is not None:
+        return False
+    generation = ring.generation
+    if generation.is_canary:
+        is_taken = router.canaries.of(generation.model) is generation
+        is_rejected = not (is_taken and router.canaries.takes(generation, request))
+    else:
+        is_rejected = generation.rolled_back and ring.leaving
+    if is_rejected and not request.made:
+        return True
+    if not ring.leaving:
         return False
     if request.arrival.key:  # But a queue of them must not keep the model down, or a host in use.
         may_stay = ring.generation.ending and router.can_answer(ring.generation.model)
