@@ -4,10 +4,24 @@
 // No pattern has the flag `m`, under which a line would also end at a U+2028 in the answer's text.
 const LAST_EVENT = /(^|\n)(data: \[DONE\]|event: (error|message_stop|response\.(completed|incomplete)))(\n|$)/;
 const PASSING_ERROR = /(^|\n)event: error\n[^\n]*"(gateway_stopping|stream_resumed)"/;
+const isStream = (response) => response.headers.get("content-type")?.startsWith("text/event-stream");
+// Flex work gets its status line long before its body, and only a whole body is an answer.
+const settled = async (response) => (isStream(response) ? response : new Response(await response.arrayBuffer(), response));
 
 export function resuming(gateways, silentMs = 10_000) {
   gateways = gateways.map((each) => each.replace(/(\/v1)?\/*$/, ""));
   let turn = 0;
+  const ask = (url) => fetch(url, { method: "HEAD", signal: AbortSignal.timeout(silentMs / 2) });
+  const health = (gateway) => ask(`${gateway}/health`).then((it) => it.status, () => 0);
+  // A gateway that is cut off from the rings still lives. Call `leave` once only others have had rings, twice in a row.
+  function watchRings(gateway, leave) {
+    let strikes = 0;
+    return async () => {
+      const others = gateways.filter((each) => each !== gateway);
+      const isCutOff = others.length && (await health(gateway)) === 503 && (await Promise.all(others.map(health))).includes(200);
+      if ((strikes = isCutOff ? strikes + 1 : 0) > 1) leave();
+    };
+  }
   return async (url, init) => {
     const given = new Headers(init.headers);
     given.set("Ringserve-Copy", "true"); // With a copy of the tokens, a resend need not decode them again.
@@ -52,24 +66,28 @@ export function resuming(gateways, silentMs = 10_000) {
         if (isLeft) hangUp();
         let closed = 0, isWaiting = true, relieve;
         const relief = new Promise((go) => (relieve = go));
-        const ask = (url) => fetch(url, { method: "HEAD", signal: AbortSignal.timeout(silentMs / 2) });
+        const checkRings = watchRings(gateway, relieve);
         const leave = () => isWaiting && mine.abort(new Error(`${gateway} is silent`));
         const watch = setInterval(() => {
           // A gateway that stops in good order closes its port, and still answers what it has taken.
           // It may have hung since, so after a while one that is healthy is asked too.
           ask(`${gateway}/live`).catch((error) => (error.cause?.code === "ECONNREFUSED" ? (closed ||= 1) : leave()));
+          if (!rival) checkRings();
           if (!closed || closed++ < 4 || rival) return;
           for (const other of gateways) if (other !== gateway) ask(`${other}/health`).then((it) => it.ok && relieve(), () => {});
         }, silentMs / 2);
         const body = copy ? `${init.body.trimEnd().slice(0, -1)},"ringserve_copy":"${copy}"}` : init.body;
         const answer = fetch(gateway + new URL(url).pathname, { ...init, headers, body, signal: mine.signal })
+          .then(settled)
+          .then((it) => Object.assign(it, { gateway }))
           .catch((error) => ({ error, status: 503 }))
           .finally(() => (clearInterval(watch), (isWaiting = false)));
         const got = (await Promise.race([answer, relief])) ?? (await race(answer, mine, tries));
         const isTooLarge = copy && got.status === 413;
         if (isTooLarge) copy = "";
         const mayPass = [409, 502, 503, 504].includes(got.status) || (failedAt && got.status === 429) || isTooLarge;
-        if (got.error || got.status === 409) noteFault(!got.error);
+        const isStop = got.status === 503 && !got.error && (await got.clone().text()).includes('"gateway_stopping"');
+        if (got.error || got.status === 409 || isStop) noteFault(got.status === 409);
         const isLast = failedAt ? Date.now() > failedAt + 30_000 : tries >= gateways.length;
         if (!mayPass || isLast || isLeft) return got.error ? Promise.reject(got.error) : got;
         await got.body?.cancel();
@@ -78,7 +96,9 @@ export function resuming(gateways, silentMs = 10_000) {
     }
     async function* events(response) {
       for (; response.ok; response = await send()) {
-        const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+        const reader = response.body.pipeThrough(new TextDecoderStream()).getReader(), mine = stop;
+        const checkRings = watchRings(response.gateway, () => isIdle && mine.abort(new Error("the gateway has lost its rings")));
+        let isIdle = false, eventAt = Date.now();
         try {
           for (let rest = ""; ; ) {
             const timer = setTimeout(() => stop.abort(new Error("the stream is silent")), silentMs);
@@ -86,6 +106,9 @@ export function resuming(gateways, silentMs = 10_000) {
             if (done) throw new Error("the stream was cut");
             const whole = (rest + value).split("\n\n");
             rest = whole.pop();
+            if (whole.length) eventAt = Date.now();
+            isIdle = Date.now() > eventAt + silentMs / 4;
+            if (isIdle) checkRings();
             for (const event of whole) {
               if (PASSING_ERROR.test(event)) throw new Error(event);
               const id = event.match(/(?:^|\n)id: ([^\n]*)/);
@@ -112,8 +135,7 @@ export function resuming(gateways, silentMs = 10_000) {
       const isNamed = headers.has("Idempotency-Key") || headers.has("Last-Event-ID");
       if (!isNamed) headers.set("Idempotency-Key", first.headers.get("X-Request-Id") ?? "");
     }
-    const isStream = first.headers.get("content-type")?.startsWith("text/event-stream");
-    if (!isStream) return first;
+    if (!isStream(first)) return first;
     const source = events(first);
     const pull = (body) => source.next().then(({ done, value }) => (done ? body.close() : body.enqueue(value)));
     return new Response(new ReadableStream({ pull, cancel: hangUp }, { highWaterMark: 0 }), first);

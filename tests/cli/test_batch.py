@@ -13,6 +13,7 @@ from ringserve.cli.batch_input import MAX_LINE
 from ringserve.proof.local import wait_for
 from ringserve.proof.oracle import Oracle
 from ringserve.system.errors import RingserveError
+from tests.certificates import certificate
 from tests.cli.batches import request, results, write
 from tests.faults.scenario import BRISK, EAST, listens
 
@@ -285,3 +286,23 @@ def test_a_line_that_keeps_failing_late_is_an_error_unless_the_cluster_is_at_fau
     [bill] = cluster.json("usage", "--by", "tenant", "--tenant", "default")["tenants"]
     # One more token showed that the model works, before the first line was blamed.
     assert (bill["completed"], bill["completion_tokens"]) == (3 + 1, 3 * 8 + 1)
+
+
+def test_a_file_runs_over_https_through_a_killed_gateway(cluster, monkeypatch):
+    write(cluster.root, map(request, range(400)))
+    issued, pem = certificate(), cluster.root / "site.pem"
+    pem.write_text(issued.chain + issued.key)
+    cluster.up(cluster.plan(EAST, stand_in=BRISK))
+    [gateway], port = cluster.role("gateway"), urlsplit(cluster.gateways[0]).port
+    cluster.kill(gateway.name)
+    gateway.argv += ["--tls-cert", str(pem)]
+    cluster.restart(gateway)
+    wait_for(lambda: listens(port), "the gateway")
+    url = "--url", f"https://127.0.0.1:{port}"
+    assert "CERTIFICATE_VERIFY_FAILED" in cluster.run(*batch(cluster, *url), check=False).stderr
+    monkeypatch.setenv("SSL_CERT_FILE", str(pem))
+    process = begin(cluster, 50, *url)
+    cluster.kill(gateway.name)
+    cluster.restart(gateway)
+    assert process.wait() == 0
+    assert [each["error"] for each in results(cluster.root)] == [None] * 400

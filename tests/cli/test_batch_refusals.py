@@ -51,6 +51,7 @@ def gateway(tmp_path, monkeypatch):
     server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
     server.models, server.bodies, server.health = ["big", "small"], [], None
     server.refuse = lambda _: None
+    server.handle_error = lambda *_: None  # A run that stops hangs up on its requests.
     threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
     paths = [str(tmp_path / name) for name in ("in.jsonl", "out.jsonl")]
     batch.add_arguments(parser := argparse.ArgumentParser())

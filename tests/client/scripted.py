@@ -14,6 +14,10 @@ from tests.client.stock import ASK, node_argv, stock_client
 
 SILENT_S = 1.0
 HANG = object()
+CUT_OFF = object()
+"""The gateway loses its rings. It lives on, and keeps a stream alive."""
+EARLY_200 = object()
+"""A body that is no stream gets its status line, and then breaks."""
 DONE = b"id: last\ndata: [DONE]\n\n"
 
 
@@ -37,6 +41,7 @@ class Script:
     def __init__(self):
         self.steps, self.seen, self.hung = [], [], set()
         self.copies = []
+        self.cut_off = set()
         self.hung_up = threading.Event()
         self.servers = [ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(2)]
         self.urls = [f"http://127.0.0.1:{server.server_port}" for server in self.servers]
@@ -51,9 +56,12 @@ class Script:
 
 class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
+    is_streaming = False
 
     def do_GET(self):
-        self.play(HANG if self.server in self.server.script.hung else 200)
+        script = self.server.script
+        lacks_rings = self.path == "/health" and self.server in script.cut_off
+        self.play(HANG if self.server in script.hung else 503 if lacks_rings else 200)
 
     do_HEAD = do_GET
 
@@ -74,6 +82,16 @@ class Handler(BaseHTTPRequestHandler):
             with suppress(OSError):
                 self.rfile.read()
             self.server.script.hung_up.set()
+        elif step is CUT_OFF:
+            self.server.script.cut_off.add(self.server)
+            with suppress(OSError):
+                while self.is_streaming:
+                    self.play(b": keep-alive\n")
+                    threading.Event().wait(SILENT_S / 8)
+                self.rfile.read()
+        elif step is EARLY_200:
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n\n\r\n")
+            threading.Event().wait(0.1)
         elif isinstance(step, int):
             body = error(f"code_{step}")
             head = b"HTTP/1.1 %d X\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
@@ -88,6 +106,7 @@ class Handler(BaseHTTPRequestHandler):
                 b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n"
                 b"Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n"
             )
+            self.is_streaming = True
             for part in step:
                 self.play(part)
             threading.Event().wait(0.1)  # Node drops what it has not read when a body breaks.

@@ -1,15 +1,29 @@
 """The stock clients with the manual's transports, against gateways that fail as a test scripts."""
 
+import asyncio
 import subprocess
 import sys
+import time
+from collections import Counter
 
 import httpx2
 import openai
 import pytest
 
 from ringserve.client import failover
-from ringserve.client.transport import Transport
-from tests.client.scripted import DONE, HANG, SILENT_S, error, event, in_python, text_of
+from ringserve.client.pools import POOL_REQUESTS
+from ringserve.client.transport import AsyncTransport, Transport
+from tests.client.scripted import (
+    CUT_OFF,
+    DONE,
+    EARLY_200,
+    HANG,
+    SILENT_S,
+    error,
+    event,
+    in_python,
+    text_of,
+)
 from tests.client.stock import ASK, example, stock_client
 
 
@@ -22,8 +36,17 @@ from tests.client.stock import ASK, example, stock_client
         [b"id: e2\nevent: error\ndata: %b\n\n" % error("gateway_stopping"), b""],
         [b"id: e2\nevent: error\ndata: %b\n\n" % error("stream_resumed"), b""],
         [b""],
+        [CUT_OFF],
     ],
-    ids=["broken", "within an event", "silent", "stopping", "taken over", "ended by a proxy"],
+    ids=[
+        "broken",
+        "within an event",
+        "silent",
+        "stopping",
+        "taken over",
+        "ended by a proxy",
+        "cut off",
+    ],
 )
 def test_a_stream_goes_on_at_the_other_gateway_after_its_last_whole_event(script, read, ending):
     script.steps = [[event(1), b": keep-alive\n", event(2), *ending], [event(3), DONE, b""]]
@@ -32,11 +55,65 @@ def test_a_stream_goes_on_at_the_other_gateway_after_its_last_whole_event(script
 
 
 @pytest.mark.parametrize(
-    "failure", [HANG, 503, [b": keep-alive\n"]], ids=["silent", "full", "after an early 200"]
+    "failure",
+    [HANG, 503, [b": keep-alive\n"], EARLY_200, CUT_OFF],
+    ids=["silent", "full", "after an early 200", "after a body's early 200", "cut off"],
 )
 def test_a_request_with_no_answer_yet_is_sent_to_the_other_gateway(script, read, failure):
     script.steps = [failure, [event(1), DONE, b""]]
     assert (read(script.urls), script.ids) == ("1", [None, None])
+
+
+def test_a_stream_that_has_only_its_200_goes_round_the_gateways(script, read):
+    script.steps = [[b": keep-alive\n"], 503, 429, [event(1), DONE, b""]]
+    assert read(script.urls) == "1"
+
+
+def test_a_gateway_is_not_left_while_no_other_has_a_ring_either(script, read):
+    script.cut_off = set(script.servers)
+    script.steps = [2 * SILENT_S, [event(1), DONE, b""]]
+    assert (read(script.urls), script.ids) == ("1", [None])
+
+
+def test_time_in_which_the_caller_holds_up_its_own_loop_is_no_silence():
+    async def run():
+        async with failover.timeout(0.1):
+            time.sleep(0.2)
+            for _ in range(10):  # As reading a reply that has come meanwhile would take.
+                await asyncio.sleep(0)
+        with pytest.raises(TimeoutError):
+            async with failover.timeout(0.1):
+                await asyncio.Future()
+
+    asyncio.run(run())
+
+
+def test_no_pool_of_connections_grows_with_the_requests_under_way(monkeypatch):
+    under_way, closed, all_sent = Counter(), [], asyncio.Event()
+
+    class Pool(httpx2.AsyncBaseTransport):
+        def __init__(self, **_):
+            pass
+
+        async def handle_async_request(self, request):
+            under_way[self] += 1
+            if under_way.total() == 1000:
+                all_sent.set()
+            await all_sent.wait()
+            return httpx2.Response(200, stream=httpx2.ByteStream(b""))
+
+        async def aclose(self):
+            closed.append(self)
+
+    async def run():
+        async with httpx2.AsyncClient(transport=AsyncTransport(["http://gw"])) as client:
+            await asyncio.gather(*(client.post("http://any/") for _ in range(1000)))
+            assert len(closed) == len(under_way) - 1
+
+    monkeypatch.setattr(httpx2, "AsyncHTTPTransport", Pool)
+    monkeypatch.setattr(failover, "ASK_S", 600)
+    asyncio.run(run())
+    assert max(under_way.values()) == POOL_REQUESTS
 
 
 def test_a_gateway_that_is_alive_may_take_its_time_over_the_status_line(script, read):

@@ -8,9 +8,9 @@ import math
 import random
 import re
 import time
-from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
-from typing import Any
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import asynccontextmanager, suppress
+from typing import Any, NamedTuple
 
 SILENT_S = 10.0
 """A stream gets a keep-alive every 5 s, so one that has missed two has lost its gateway."""
@@ -31,6 +31,10 @@ it has taken. One that has died resets those connections too."""
 CLOSED_ASKS = 10
 """Nothing shows whether such a gateway has hung since. So after this many rounds of `ASK_S` it is
 left, as soon as another one is healthy."""
+NO_RING = 503
+CUT_OFF_ASKS = 2
+"""A gateway is cut off from the rings once it has had none, and another has, for so many rounds of
+`ASK_S`. Gateways hear of a ring's recovery within less."""
 TOO_LARGE = 413
 COPY_HEADER = "Ringserve-Copy"
 """It asks for a copy of a stream's tokens, so that a resend need not decode them again."""
@@ -47,6 +51,37 @@ _PASSING = re.compile(
 gateway wakes from a pause and finds that waiting."""
 
 
+@asynccontextmanager
+async def timeout(seconds: float) -> AsyncIterator[None]:
+    """As `asyncio.timeout`, but time hardly counts while this program holds up its own loop."""
+    loop, step_s = asyncio.get_running_loop(), seconds / 4
+    timer: asyncio.TimerHandle
+
+    def count(steps_left: float, due: float) -> None:
+        nonlocal timer
+        now = loop.time()
+        steps_left -= 1 if now < due + step_s / 4 else 0.125
+        if steps_left > 0:
+            timer = loop.call_at(now + step_s, count, steps_left, now + step_s)
+        else:
+            limit.reschedule(now)
+
+    async with asyncio.timeout(None) as limit:
+        timer = loop.call_later(step_s, count, 4, loop.time() + step_s)
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+
+class _Health(NamedTuple):
+    """A gateway's `/health` has had this status in every probe from one time to another."""
+
+    status: int = 0
+    since: float = -math.inf
+    at: float = -math.inf
+
+
 class Gateways:
     """A list of gateways, shared by all of a client's requests."""
 
@@ -58,7 +93,7 @@ class Gateways:
         self._status_of = status_of
         self._failed: set[str] = set()
         self._probes: dict[str, tuple[float, asyncio.Task[int]]] = {}
-        self._healthy_at: dict[str, float] = {}
+        self._health: dict[str, _Health] = {}
 
     def pick(self, among: list[str]) -> str:
         """A gateway that has failed comes last until its `/health` is good again."""
@@ -72,7 +107,8 @@ class Gateways:
     async def outlasts(self, url: str, waiting: "asyncio.Future[Any]") -> bool | None:
         """Wait for `waiting`. Return False instead as soon as the gateway is found silent.
 
-        Return None if it has been stopping for long, so that nothing shows whether it still works.
+        Return None if it is cut off from the rings, or has been stopping for long. Nothing then
+        shows whether it will still answer.
         """
         closed = 0
         while not (await asyncio.wait([waiting], timeout=ASK_S))[0]:
@@ -83,17 +119,26 @@ class Gateways:
             closed += closed > 0 or probe.result() == PORT_CLOSED  # Its successor may answer now.
             if not probe.result():
                 return False
-            if closed > CLOSED_ASKS and self._has_relief(url):
+            if (closed > CLOSED_ASKS and self._has_relief(url)) or self.is_cut_off(url):
                 return None
         return True
 
-    def _has_relief(self, url: str) -> bool:
-        """Whether another gateway's last `/health` was good. This also asks them again."""
-        others = [each for each in self.urls if each != url]
-        for other in others:
-            self._probe(other, "/health")
-        since = time.monotonic() - ANSWER_S
-        return any(self._healthy_at.get(other, -math.inf) > since for other in others)
+    def is_cut_off(self, url: str) -> bool:
+        """Whether the gateway lives, but only others have rings. This also asks them again."""
+        if len(self.urls) == 1:
+            return False
+        own_s, least_s = self._has_had_s(url, NO_RING), CUT_OFF_ASKS * ASK_S
+        return own_s >= 0 and self._has_relief(url, least_s) and own_s >= least_s
+
+    def _has_relief(self, url: str, least_s: float = 0) -> bool:
+        return max((self._has_had_s(o, 200) for o in self.urls if o != url), default=-1) >= least_s
+
+    def _has_had_s(self, url: str, status: int) -> float:
+        """For how long its `/health` has had this status, or -1. This also asks it again."""
+        self._probe(url, "/health")
+        known = self._health.get(url, _Health())
+        is_so = known.status == status and time.monotonic() < known.at + SILENT_S
+        return known.at - known.since if is_so else -1
 
     async def close(self) -> None:
         probes = [probe for _, probe in self._probes.values()]
@@ -113,11 +158,14 @@ class Gateways:
         """Any status is a sign of life, since a proxy may keep the page to itself."""
         status = 0
         with suppress(TimeoutError):
-            async with asyncio.timeout(ANSWER_S):
+            async with timeout(ANSWER_S):
                 status = await self._status_of(url + page)
-        if (page, status) == ("/health", 200):
-            self._failed.discard(url)
-            self._healthy_at[url] = time.monotonic()
+        if page == "/health":
+            now, known = time.monotonic(), self._health.get(url, _Health())
+            goes_on = known.status == status and now < known.at + SILENT_S
+            self._health[url] = _Health(status, known.since if goes_on else now, now)
+            if status == 200:
+                self._failed.discard(url)
         return status
 
 
@@ -129,6 +177,10 @@ class Attempts:
         self.last_event_id = ""
         self.has_ended = False
         """The caller has the last event or an error. Until then, a stream that stops is broken."""
+        self.has_status = False
+        """The caller has its 200, so it can no longer send the request again itself."""
+        self._is_idle = False
+        """The last that came of the stream was only a keep-alive."""
         self._gateways = gateways
         self._untried = list(gateways.urls)
         self._give_up_at = math.inf
@@ -146,6 +198,7 @@ class Attempts:
         if b": copy " in events:
             self._copy += _COPY.findall(events)
             events = _COPY.sub(b"", events)
+        self._is_idle = b"data:" not in events
         self.has_ended |= bool(_END.search(events))
         if ids := _ID.findall(events):
             self.last_event_id = ids[-1].decode()
@@ -154,6 +207,11 @@ class Attempts:
         elif b"data:" in events:
             self._give_up_at = -math.inf  # With no ids, a resend would repeat what was passed on.
         return events
+
+    def is_stranded(self) -> bool:
+        """Whether the stream had better be resumed elsewhere, though its keep-alives still come."""
+        can_resume = self._give_up_at > -math.inf and not self.has_ended
+        return self._is_idle and can_resume and self._gateways.is_cut_off(self.url)
 
     def body(self, first_body: bytes) -> bytes:
         """The body of the next try: the request's JSON object, with any copy of its tokens."""
@@ -166,12 +224,12 @@ class Attempts:
         if status == TOO_LARGE and self._copy:
             self._copy.clear()
             return True
-        return status in (*UNAVAILABLE, TAKEN_OVER) or (status == 429 and bool(self.last_event_id))
+        return status in (*UNAVAILABLE, TAKEN_OVER) or (status == 429 and self._has_begun)
 
     async def move_on(self, refusal: int = 0) -> bool:
         """Leave this gateway for the next `url`. Return False if it is time to give up.
 
-        A request with no answer yet tries each gateway once. One with a part tries them in rounds.
+        A request with no answer yet tries each gateway once. One with a 200 tries them in rounds.
         `refusal` is the status with which the try ended, unless it broke.
         """
         was_long = time.monotonic() - self._tried_at > 2 * SILENT_S
@@ -184,7 +242,7 @@ class Attempts:
         self._untried = [url for url in self._untried if url != self.url]
         self._unfinished = b""
         self._give_up_at = min(self._give_up_at, time.monotonic() + PATIENCE_S)
-        if time.monotonic() > self._give_up_at or not (self._untried or self.last_event_id):
+        if time.monotonic() > self._give_up_at or not (self._untried or self._has_begun):
             return False
         if not self._untried:
             self._untried = list(self._gateways.urls)
@@ -192,6 +250,10 @@ class Attempts:
         self.url = self._gateways.pick(self._untried)
         self._tried_at = time.monotonic()
         return True
+
+    @property
+    def _has_begun(self) -> bool:
+        return self.has_status or bool(self.last_event_id)
 
     def _begin_anew(self) -> None:
         self._untried = list(self._gateways.urls)

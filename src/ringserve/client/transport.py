@@ -20,6 +20,7 @@ import httpx2
 
 from ringserve.client import failover
 from ringserve.client.failover import Attempts, Gateways
+from ringserve.client.pools import Pools
 
 _BROKEN = (httpx2.NetworkError, httpx2.RemoteProtocolError, httpx2.ConnectTimeout, ssl.SSLError)
 _DEFAULTS: dict[str, Any] = {
@@ -42,7 +43,7 @@ class AsyncTransport(httpx2.AsyncBaseTransport):
     def __init__(self, gateways: Iterable[str], **options: Any) -> None:
         """`options`, such as `verify`, are those of `httpx2.AsyncHTTPTransport`."""
         self._gateways = Gateways(gateways, self._status_of)
-        self._http = httpx2.AsyncHTTPTransport(**_DEFAULTS | options)
+        self._http: httpx2.AsyncBaseTransport = Pools(**_DEFAULTS | options)
         # A probe that queued behind the caller's requests would pass for a silent gateway.
         unlimited = {"limits": _DEFAULTS["limits"]}
         self._probing = httpx2.AsyncHTTPTransport(**_DEFAULTS | options | unlimited)
@@ -84,7 +85,7 @@ class _Exchange(httpx2.AsyncByteStream):
         self._sending: asyncio.Task[httpx2.Response] | None = None
         """The try under way, or its response. `_hang_up` closes it on every way out."""
         self._doubted: asyncio.Task[httpx2.Response] | None = None
-        """An earlier try, which a stopping gateway may still answer."""
+        """An earlier try, which a stopping or cut-off gateway may still answer."""
         self._response: httpx2.Response
         self._told = httpx2.Headers()
         self._is_closed = False
@@ -92,6 +93,7 @@ class _Exchange(httpx2.AsyncByteStream):
     async def begin(self) -> httpx2.Response:
         response = self._response = await self._send_to_any()
         self._told = response.headers
+        self._attempts.has_status = True
         stream = self if _is_stream(response) else httpx2.ByteStream(response.content)
         return httpx2.Response(response.status_code, headers=response.headers, stream=stream)
 
@@ -102,6 +104,8 @@ class _Exchange(httpx2.AsyncByteStream):
                 chunks = self._response.aiter_raw()
                 while data := await _next_in_time(chunks):
                     yield attempts.whole_events(data)
+                    if attempts.is_stranded():
+                        raise httpx2.ReadError(f"{attempts.url} has lost its rings")
                 if not attempts.has_ended:
                     raise httpx2.ReadError("the stream was cut")
                 return
@@ -132,7 +136,10 @@ class _Exchange(httpx2.AsyncByteStream):
             try:
                 response = await self._try()
                 may_pass = attempts.may_pass(response.status_code)
-                if not (may_pass and await attempts.move_on(response.status_code)):
+                # A gateway that stops has broken the try, and says nothing of the request.
+                is_stop = may_pass and b'"gateway_stopping"' in response.content
+                refusal = 0 if is_stop else response.status_code
+                if not (may_pass and await attempts.move_on(refusal)):
                     return response
                 await self._hang_up()
             except _BROKEN:
@@ -222,7 +229,8 @@ async def _whole(response: httpx2.Response) -> httpx2.Response:
         if not _may_be_own_fault(body):
             raise
         response.status_code = 500
-    await response.stream.aclose()
+    finally:
+        await response.stream.aclose()
     response.stream = httpx2.ByteStream(bytes(body))
     await response.aread()
     return response
@@ -269,7 +277,7 @@ def _is_stream(response: httpx2.Response) -> bool:
 
 async def _next_in_time(chunks: AsyncIterator[bytes]) -> bytes:
     try:
-        async with asyncio.timeout(failover.SILENT_S):
+        async with failover.timeout(failover.SILENT_S):
             return await anext(chunks, b"")
     except TimeoutError:
         raise httpx2.ReadError("the gateway has fallen silent") from None
