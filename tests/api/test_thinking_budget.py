@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from ringserve.backends.checked import Texts
 from ringserve.backends.features import THINK, THOUGHT, ThinkingBudget
 from ringserve.backends.sampling.thinking import Thought
 from ringserve.cli.reference import answer
@@ -53,6 +54,22 @@ def test_a_replay_goes_on_from_any_place_in_the_tag():
     budget = ThinkingBudget(3, (THINK, THOUGHT), False, (2, 3, 4))
     forced = [Thought(budget, texts, tokens[:count]).forced() for count in range(8)]
     assert forced == [None, None, None, 2, 3, 4, None, None]
+
+
+def test_only_the_rest_of_a_character_may_come_before_the_tag():
+    texts = [b"<think>", b"\xe6", b"\x80", b"\x9d", b"\x80\x9d", b"\x80\x9d\xe6", b"a", b""]
+    budget = ThinkingBudget(1, (THINK, THOUGHT), False, (7,))
+    answers = [0, 6], [0, 1], [0, 1, 2], [0, 1, 4]
+    endings = [Thought(budget, Texts(texts), answer).endings() for answer in answers]
+    assert endings == [[], [2, 3, 4], [2, 3], []]
+
+
+def test_a_budget_cuts_no_character(tmp_path):
+    model = scripted(tmp_path, [THOUGHT, "12"], template=THINKS)
+    first_byte = model.tokenizer.features.text("\u601d", False).tolist()[0]
+    said = choice(model, thinking_token_budget=2, max_tokens=5, logit_bias={first_byte: 100})
+    [character] = said["message"]["reasoning"]
+    assert character.encode()[0] == 0xE6
 
 
 def test_a_model_that_cannot_keep_a_budget_refuses_it(model, monkeypatch):
