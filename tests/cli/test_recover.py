@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import sys
 
 import pytest
 
@@ -9,6 +10,7 @@ from ringserve.loader.journal import head_memo
 from ringserve.log import holder
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
+from ringserve.proof.processes import alive
 from ringserve.proof.watch import settle
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
@@ -222,3 +224,35 @@ def test_recover_offers_the_log_of_the_only_holder_that_survives(cluster):
     wait_for(lambda: cluster.json("history")["loads"], "the holder's journal")
     assert cluster.recover()["generations"] == [1]
     wait_for(lambda: placed(cluster) == stages, "the same stages")
+
+
+DIES_AS_A_NEW_ERA_BEGINS = """
+import os
+from ringserve.loader.shell import LoaderNode
+real = LoaderNode._lead
+LoaderNode._lead = lambda node, log, *more: os._exit(9) if log.lost else real(node, log, *more)
+import ringserve.__main__
+"""
+
+
+def test_a_loader_that_dies_as_it_gives_up_the_lost_copies_still_halts(cluster):
+    """No node's mark is left, so only the log itself can show that commits were given up."""
+    cluster.up(cluster.plan(ring("east", "h1 h2", 12)))
+    wait_for(lambda: "the loader" not in cluster.json("status")["holders"], "three holders")
+    backup, loader = cluster.backup(), cluster.node("loader")
+    for name in "loader", "gw1", "h1", "h2":
+        cluster.wipe(name)
+    head_memo.path_of(Cluster(cluster.folder).id).unlink()
+    shutil.copytree(backup, loader.state_dir, dirs_exist_ok=True)
+    argv = loader.argv
+    loader.argv = [sys.executable, "-c", DIES_AS_A_NEW_ERA_BEGINS, *argv[argv.index("loader") :]]
+    for name in "loader", "gw1", "h1", "h2":
+        cluster.restart(name)
+    wait_for(lambda: cluster.problems() and cluster.all_joined(), "every node")
+    command = cluster.spawn([*cluster.command, "recover", "--yes", "--cluster", cluster.folder])
+    wait_for(lambda: not alive(loader.process), "the loader to die")
+    command.kill()
+    loader.argv = argv
+    cluster.restart("loader")
+    cluster.recover()
+    wait_for(lambda: {"keys_awaited", "usage_gap"} <= {*cluster.problems()}, "the doubts")

@@ -378,6 +378,9 @@ class LoaderNode:
             try:
                 writer, replay, asking = await until_one_ends(self._start(), self._help_out())
                 self._store.is_down = False
+                await replay.advance()
+                # The term that gave up the lost copies may have ended before it could halt.
+                writer.lost |= writer.outline.gave_up_after(replay.index)
                 await self._upgrade.convert(writer, self._explain)
                 writer.needs_node = True
                 await replay.advance()

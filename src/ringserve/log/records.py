@@ -125,6 +125,11 @@ class Outline:
         """Whether a confirmed record is missing that no operator has declared lost."""
         return position.era >= self.own[-1].era and not self.has(position)
 
+    def gave_up_after(self, index: int) -> bool:
+        """Whether a later term began with a new era, as one does that starts without its copies."""
+        pairs = pairwise(self.own)
+        return any(r.index > index and r.term > old.term and r.era > old.era for old, r in pairs)
+
     def is_chained(self) -> bool:
         return all(before.index == record.lasts[0] for before, record in pairwise(self.own))
 

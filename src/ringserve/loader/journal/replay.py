@@ -25,6 +25,11 @@ class Replay:
         self._folder = folder
         self._position: Position | None = None
 
+    @property
+    def index(self) -> int:
+        """Of the last record that it has applied."""
+        return self._position.index if self._position else 0
+
     async def advance(self, *, unconfirmed: bool = False) -> None:
         if self._position is None:
             self._position, self.state = await asyncio.to_thread(stored.read_snapshot, self._folder)
