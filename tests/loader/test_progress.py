@@ -225,3 +225,22 @@ def test_the_time_left_of_a_reload_ring_by_ring_follows_its_pace(strategy):
         forecasts += [world.now + progress.left_s] if progress.left_s else []
         world.run(1)
     assert len(forecasts) > 30 and all(abs(at - world.now) < 5 for at in forecasts)
+
+
+def test_the_time_left_of_a_swap_never_counts_up_though_later_turns_take_longer():
+    world, began, forecasts = six_rings(), {}, []
+
+    def hold_each_drain():
+        draining = world.routes(RingState.DRAINING)
+        drain_s = 2 if len(began) < 2 else 30
+        busy = any(world.now < began.setdefault(ring, world.now) + drain_s for ring in draining)
+        world["g1"].busy = busy or not draining
+
+    world.observers.append(hold_each_drain)
+    world.save(plan("b", SIX, strategy="swap"))
+    while len(began) < 3:
+        if len(began) == 2:
+            forecasts.append(progress(world).left_s)
+        world.run(1)
+    forecasts = [each for each in forecasts[2:] if each]
+    assert len(forecasts) > 20 and forecasts == sorted(forecasts, reverse=True)

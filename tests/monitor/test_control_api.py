@@ -297,3 +297,15 @@ def test_answers_match_the_description(two_models, path):
     schema = route["responses"]["200"]["content"]["application/json"]["schema"]
     answer = send(two_models.url, "GET", path).raise_for_status().json()
     jsonschema.validate(answer, {**schema, "components": described["components"]})
+
+
+def test_a_release_token_cannot_roll_its_model_back_to_one_that_it_replaced(cluster):
+    cluster.up(cluster.plan(EAST, name="legacy"))
+    (cluster.folder / TOKENS_FILE).write_text(TOKENS, newline="")
+    cluster.load(cluster.plan(EAST, model=cluster.model(2)), "--replace")
+    [url] = urls_of(cluster)
+    wait_for(lambda: send(url, "GET", "status").is_success, "the tokens")
+    for generation in None, 1:
+        with pytest.raises(ControlError, match="may only release 'm'"):
+            Control(url, RELEASE).rollback(generation)
+    assert Control(url, ALL).rollback(model="m").rolls_back == 1

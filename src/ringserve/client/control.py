@@ -247,7 +247,7 @@ class Control:
         request = operator.Rollback(
             link.new_id(), generation or 0, model, old_hosts, least, **change
         )
-        return link.call(request, Saved)
+        return link.call(structs.replace(request, keeps_name=link.is_of_one_model), Saved)
 
     @operation("POST", "release")
     def promote(

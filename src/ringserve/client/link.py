@@ -85,6 +85,8 @@ def _explained(cause: str) -> str:
 class LoaderLink:
     sees_changes_through = True
     """False if its caller repeats a change under one `change_id`, perhaps at another loader."""
+    is_of_one_model = False
+    """Its caller may change one model, and so may not have another name take that one's place."""
 
     def __init__(
         self, identity: Identity, *, patient: bool = False, by: str = "", change_id: int = 0

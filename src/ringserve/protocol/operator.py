@@ -76,6 +76,8 @@ class Rollback(Change, frozen=True):
     model: str = ""
     old_hosts: bool = False
     at_least: int = 0
+    keeps_name: bool = False
+    """Refuse weights that served under a name other than `model`, which would then end."""
 
 
 class Amend(Change, frozen=True):

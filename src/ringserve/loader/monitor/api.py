@@ -191,6 +191,7 @@ class Api:
                 raise ControlError(429, "too_many_calls", f"a token may have {MAX_CALLS} at once")
             change_id = int.from_bytes(digest[:7]) + 1 if is_keyed else 0
             self._calls[name] = call = Call(self._identity, caller, change_id)
+            call.is_of_one_model = bool(self._grants[caller].model)
             call.begin(operation, fields)
         return self._calls[name]
 

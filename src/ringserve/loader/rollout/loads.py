@@ -307,6 +307,11 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
         rolls_back = load.load.rolls_back if (load := state.load(saved)) else request.generation
         return Saved(saved, bool(joined), rolls_back=rolls_back)
     lineage, earlier = _earlier(state, request)
+    if request.keeps_name and earlier.model != request.model:
+        raise RingserveError(
+            f"generation {earlier.generation} is of model {earlier.model!r}, and this token may "
+            f"only release {request.model!r}"
+        )
     intent = state.intents.get(lineage, Intent())
     number = generations.next_number(state, request.at_least)
     origin = earlier if request.generation else _origin(state, earlier)

@@ -76,7 +76,7 @@ def progress(checks: LoadChecks, going: list[LiveRing]) -> LoadProgress:
     elif phase == "placing":
         done, left_s = _placing(checks, rings, spent_s, from_disk="staging" not in began)
         if live.within(RingState.WAITING):
-            left_s = _turns_left_s(checks, going, spent_s) or left_s
+            left_s = _turns_left_s(checks, going, spent_s, left_s)
     else:
         done, left_s = _draining(checks, draining, spent_s)
     ends = [*began.values(), review.now][1:]
@@ -146,12 +146,20 @@ def _placing(
     return loaded, spent_s * (1 - loaded) / gained if gained > 0 and loaded < 1 else None
 
 
-def _turns_left_s(checks: LoadChecks, going: list[LiveRing], spent_s: float) -> float | None:
-    """Rings that change in turn go by the pace so far. The first turn goes by the answers."""
-    noted = _noted(checks)
+def _turns_left_s(
+    checks: LoadChecks, going: list[LiveRing], spent_s: float, placing_s: float | None
+) -> float | None:
+    """Rings that change in turn go by the pace so far, or by their answers if those are longer."""
+    noted, answers_s = _noted(checks), _answers_left_s(checks, going)
     if going and (gone := noted.first("going", len(going)) - len(going)) > 0:
         took_s: float = noted.first(("gone", gone), spent_s)
-        return max(0, took_s / gone * len(going) - (spent_s - took_s))
+        turn_s = took_s / gone
+        pace_s = max(0, turn_s - (spent_s - took_s)) + turn_s * (len(going) - 1)
+        return max(pace_s, answers_s or 0) or None
+    return answers_s or placing_s
+
+
+def _answers_left_s(checks: LoadChecks, going: list[LiveRing]) -> float | None:
     review, times = checks.review, []
     for ring in going:
         if report := review.fleet.report(ring):
