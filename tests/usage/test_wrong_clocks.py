@@ -83,7 +83,6 @@ def test_a_gap_that_grows_after_a_fast_clock_has_accepted_it_is_open_again(books
     books.checkpoint(1)
     books.accept_all()
     set_clock(books, -3000)
-    books.accept_all()
     books.now += 1
     books.report("g", skip=10)
     books.checkpoint(1)
