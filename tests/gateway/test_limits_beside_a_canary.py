@@ -1,11 +1,11 @@
-"""A tenant's own limits hold for all the generations of a ring that have the same first host."""
+"""A tenant's own limits hold for a ring, however many generations it runs."""
 
 from contextlib import ExitStack
 
 import httpx
 import pytest
 
-from ringserve.proof.local import HANG_S
+from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 
 KEYS = """
@@ -15,8 +15,8 @@ any = { key = "any", canaries = true }
 """
 
 
-@pytest.mark.parametrize(("hosts", "second"), [("h1 h2", 429), ("h2 h1", 200)])
-def test_a_canary_gives_a_second_allowance_only_under_another_first_host(cluster, hosts, second):
+@pytest.mark.parametrize("hosts", ["h1 h2", "h2 h1"])
+def test_a_canary_gives_a_tenant_no_second_allowance(cluster, hosts):
     def begin(key, generation, gateway=0, tokens=3000):
         body = {"model": "m", "prompt": "one two three", "max_tokens": tokens, "ignore_eos": True}
         headers = {"x-api-key": key, "Ringserve-Generation": str(generation)}
@@ -40,6 +40,6 @@ def test_a_canary_gives_a_second_allowance_only_under_another_first_host(cluster
     new = cluster.load(canary, "--hold", "25%").generation
     with ExitStack() as streams:
         got = {key: [keep(key, 1), keep(key, new)] for key in ("few", "small", "any")}
-        for key in ("few", "small"):
-            assert is_refused(key), "through the other gateway"
-    assert got == {"few": [200, second], "small": [200, second], "any": [200, 200]}
+        for key in ("few", "small"):  # Another gateway learns of them from the head's next report.
+            wait_for(lambda key=key: is_refused(key), "a refusal through the other gateway")
+    assert got == {"few": [200, 429], "small": [200, 429], "any": [200, 200]}

@@ -62,6 +62,29 @@ def test_thousands_of_tenants_cost_each_tick_little_and_the_excess_is_refused_at
     assert lines_run(lambda: ring.head.tick(TICK_S, ring.now)) < 1200 * 200
 
 
+def test_ten_times_the_tenants_with_late_prompts_cost_a_tick_ten_times_and_a_request_no_more():
+    def costs(tenants):
+        ring = Pipeline(2, step_s=0.01, row_s=2e-3)
+        for number in range(2 * tenants):
+            ring.ask(2000, 2, tenant=f"t{number // 2}", resumed=True)
+        assert all(q.late_rows for q in ring.head.work.devices.waiting.queues.values())
+        tick = lines_run(lambda: ring.head.tick(TICK_S, ring.now))
+        return tick, lines_run(lambda: ring.ask(20, 2, tenant="t0"))
+
+    few, many = costs(40), costs(400)
+    assert many[0] < 11 * few[0] and many[1] < 1.5 * few[1]
+
+
+def test_a_victim_costs_no_walk_over_all_tenants():
+    ring = Pipeline(2, row_s=1e-6)
+    for number in range(600):
+        ring.ask(20, 2000, tenant=f"t{number}")
+    ring.run(2)
+    work = ring.head.work
+    work.allocator.most_held = work.cache.held // 2
+    assert lines_run(work.allocator.make_room) < 4000 * work.allocator.preemptions
+
+
 def test_a_reload_of_a_crowded_ring_leaves_another_tenant_its_share():
     ring = ModelRing(Shape(layers=(2, 2), stages_per_host=1, batch_ms=2, row_us=400))
     for _ in range(600):

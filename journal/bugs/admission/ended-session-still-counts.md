@@ -23,4 +23,4 @@ If that head is silent for 1 s, the refusal stands.
 **Cost.** One small message to each other gateway when a limited tenant's reported session ends. While a ring has two heads, such a
 refusal takes one more round trip.
 
-**Since 0.13.0** this is a stated limit, and the fix and its tests have gone: see journal/decisions/smaller-serving-path.md.
+0.13.0 and 0.14.0 lacked this fix, along with [the one that it mends](second-allowance-on-another-host.md). 0.15.0 has both again.

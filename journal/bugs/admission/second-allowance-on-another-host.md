@@ -14,4 +14,6 @@ heads report of other gateways'.
 
 **Cost.** Another gateway's sessions count one report late, both as they start and as they end.
 
-**Since 0.13.0** this is a stated limit, and the fix and its tests have gone: see journal/decisions/smaller-serving-path.md.
+**0.13.0 and 0.14.0** lacked this fix, which was deleted to save lines. 0.15.0 has it again, with two changes. A head counts for a gateway only while that
+asks, which it does only while the ring has a head on another host. And flex work, which starts long after it is sent, gets the present count with each
+`Confirm`: an older head's flex work goes first. `tests/gateway/test_freed_allowances.py` has those tests. A head or gateway of 0.14.0 ignores the new fields.

@@ -15,6 +15,7 @@ from functools import cache, partial
 from random import Random
 
 from ringserve.backends.answer import Finish
+from ringserve.gateway.allowances import Recounts, was_overcounted
 from ringserve.gateway.api.errors import ApiError, failed_answer
 from ringserve.gateway.api.streams import bad_id
 from ringserve.gateway.arrivals import key_reused, make_request
@@ -30,7 +31,15 @@ from ringserve.gateway.states import WAITING, State
 from ringserve.gateway.tally import Tally
 from ringserve.protocol.control import Bound
 from ringserve.protocol.fence import admits
-from ringserve.protocol.sessions import RETURN_S, Ended, Held, Progress, Tokens, transcribed
+from ringserve.protocol.sessions import (
+    RETURN_S,
+    Ended,
+    Held,
+    Progress,
+    Recount,
+    Tokens,
+    transcribed,
+)
 from ringserve.protocol.usage import NEVER, Delivery
 
 MAX_REFUSALS = 3
@@ -64,6 +73,7 @@ class Answers:
         self.placer = Placer(rings, router, tally, random, out)
         self._roster = self.placer.roster
         self.requests, self.waiting = self._roster.requests, self._roster.waiting
+        self._recounts = Recounts(rings, out)
 
     def arrive(self, now: float, arrival: Arrival) -> None:
         request, refusal = make_request(now, arrival, self._random)
@@ -178,6 +188,15 @@ class Answers:
 
     def ended(self, now: float, message: Ended) -> None:
         request = self._roster.sessions.get(message.session)
+        if not (request and self._recounts.holds_back(now, request, message)):
+            self._take_end(now, message)
+
+    def recounted(self, now: float, reply: Recount | None = None) -> None:
+        for refusal in self._recounts.release(now, reply):
+            self._take_end(now, refusal)
+
+    def _take_end(self, now: float, message: Ended) -> None:
+        request = self._roster.sessions.get(message.session)
         if not (request and request.ring and admits(request.ring.id, message.ring)):
             return
         ring = request.ring
@@ -210,6 +229,9 @@ class Answers:
             ring.rejected = True
         elif message.reason == "draining" and (known := self._rings.assignment):
             ring.shut_at = known.sequence  # That says nothing of how busy the others are.
+        elif was_overcounted(now, self._rings, ring, request):
+            self.placer.place(now, request)
+            return
         else:
             request.refusals += 1
         request.avoid[ring.id] = now + max(1, message.retry_after_s)

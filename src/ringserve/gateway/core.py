@@ -17,6 +17,7 @@ from random import Random
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Tokenizer
+from ringserve.gateway.allowances import all_held_elsewhere
 from ringserve.gateway.answers import Answers
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import Prompt
@@ -52,9 +53,11 @@ from ringserve.protocol.sessions import (
     Cancel,
     Confirm,
     Ended,
+    Freed,
     HeadToGateway,
     Held,
     Progress,
+    Recount,
     RingReport,
     Tokens,
     Wrote,
@@ -194,6 +197,10 @@ class Gateway:
                 self._send_status(now, only_news=True)
         elif isinstance(message, RingReport):
             self._hear_report(now, view, message)
+        elif isinstance(message, Freed):
+            view.report = replace(view.report, tenants=view.report.tenants | message.tenants)
+        elif isinstance(message, Recount):
+            self.answers.recounted(now, message)
         elif isinstance(message, Held):
             self.answers.tokens(now, message.as_tokens())
         elif isinstance(message, Ended):
@@ -288,6 +295,7 @@ class Gateway:
             if view.healthy and self._is_silent(now, view, late_s):
                 self._break(now, view, lost=False)
         self._admit_early(now)
+        self.answers.recounted(now)
         self.placer.place_waiting(now, is_tick=True)
         if now - self._swept_at >= SWEEP_S:
             self._swept_at = now
@@ -376,7 +384,8 @@ class Gateway:
         is_healthy = report.healthy and not self._silences.is_left(now, view, report.unanswered_s)
         for key, rows in report.conversations:
             self.router.homes.note(key, view.id, rows)
-        self.out.append(ToHead(view.head, Confirm(view.id, report.asked_at)))
+        elsewhere = all_held_elsewhere(self.rings, view)
+        self.out.append(ToHead(view.head, Confirm(view.id, report.asked_at, elsewhere=elsewhere)))
         is_news = is_healthy != view.healthy or view.expected != was_expected or has_left
         while view.dropped:
             is_news = True

@@ -10,6 +10,7 @@
 import math
 from random import Random
 
+from ringserve.gateway.allowances import held_elsewhere
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import Prompt, check_size, prepare
 from ringserve.gateway.backlog import Backlog
@@ -328,6 +329,7 @@ class Placer:
             ring.unreported_rows += request.rows
             ring.unreported_sessions += 1
         known = self._rings.assignment
+        request.elsewhere = held_elsewhere(self._rings, ring, request)
         message = opening(now, request, draft, known.sequence if known and not ring.leaving else 0)
         self._out.append(ToHead(ring.head, message))
         self.pacing.count(ring.head, message)

@@ -23,7 +23,7 @@ from ringserve.gateway.rings import Generation, RingView
 from ringserve.gateway.states import HAS_FOUND_RING, State
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId, written_name
-from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Open, Tokens
+from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Holdings, Open, Tokens
 from ringserve.protocol.usage import CLOSE_S, NEVER, Delivery, Result, Sending
 
 PROGRESS_GAP_S = 1.5
@@ -177,6 +177,8 @@ class Request:
     queued_s: float = 0
     """See `Open`."""
     has_started: bool = False
+    elsewhere: Holdings = field(default_factory=Holdings)
+    """What its last head was told that its tenant holds under other heads."""
     offered_at: float = 0
     """When a head was first asked to take it, since it last lost a session."""
     kept_on: RingView | None = None
@@ -426,6 +428,7 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
         waited_s=max(0, now - request.token_at),
         queued_s=0 if request.has_started else request.queued_s,
         began=began,
+        elsewhere=request.elsewhere,
         age_s=max(0, began - request.born_at(draft.generation.load)) + CLOSE_S,
         in_service_at=in_service_at,
         transcript=transcript if request.arrival.ask.event_ids and is_whole else None,

@@ -17,6 +17,7 @@ from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.waiting import TenantQueue
 from ringserve.head.work import Work
 from ringserve.protocol.plan.schema import Limits
+from ringserve.protocol.sessions import Holdings
 from ringserve.rows import MAX_BATCH_ROWS, MAX_SESSIONS
 
 MARGIN = 0.1
@@ -98,7 +99,7 @@ class Admission:
         rows = queue.rows - queue.late_rows + own
         row_s = self._seconds_for(new.tenant, rows, pace.prefill_rows_per_s) / max(rows, 1)
         row_s /= 1 - queue.late_share
-        transit_s = shares.transit_s(self._work.devices, new.tenant, pace)
+        transit_s = shares.transit_s(self._work.devices, self._work.tenants, new.tenant, pace)
         starts_at = now + transit_s + (rows - own - sum(map(waiting.rows_for, last))) * row_s
 
         def fits(more: float, due: float) -> bool:
@@ -140,16 +141,17 @@ class Admission:
     def _queue_s(self, tenant: Tenant, queue: TenantQueue) -> float:
         """A long prompt that is under way but late lets the others pass."""
         waiting = self._work.devices.waiting
-        started = (each for each in waiting.started if each.tenant.name == tenant.name)
-        passed = sum(waiting.rows_for(each) for each in started if each.priority is Priority.LATE)
+        passed = sum(waiting.rows_for(s) for s in queue.started if s.priority is Priority.LATE)
         rate = max(self._steady_rate.value, self._work.pace.prefill_rows_per_s)
         return self._seconds_for(tenant, min(queue.rows, 2 * max(0, queue.rows - passed)), rate)
 
     def _seconds_for(self, tenant: Tenant, rows: float, rows_per_s: float) -> float:
-        waiting = self._work.devices.waiting
-        seconds = waiting.seconds_for(tenant.name, tenant.share.weight, rows, rows_per_s)
+        work = self._work
+        seconds = work.devices.waiting.seconds_for(
+            tenant.name, tenant.share.weight, rows, rows_per_s
+        )
         # The rate is only what other tenants' streams leave now, and they will give way.
-        owed = shares.owed_rows_per_s(self._work.devices, tenant, self._work.pace)
+        owed = shares.owed_rows_per_s(work.devices, work.tenants, tenant, work.pace)
         return min(seconds, rows / owed) if owed else seconds
 
     def _has_room(self, new: Session, limits: Limits, longest_s: float) -> bool:
@@ -161,11 +163,10 @@ class Admission:
 
     def _has_seat(self, session: Session, limits: Limits) -> bool:
         tenant, tenants = session.tenant, self._work.tenants
-        held = tenants.on_ring(tenant.name)
-        if 0 < tenant.share.sessions < sum(each.sessions for each in held) + session.seats:
-            return False
-        tokens, choices = sum(each.tokens for each in held), session.request.choices
-        if 0 < tenant.share.cache_rows <= tokens + (choices.extra_rows if choices else 0):
+        choices = session.request.choices
+        held = self._work.allowance.held(tenant.name, with_flex=False) + session.request.elsewhere
+        more = Holdings(session.seats - 1, choices.extra_rows if choices else 0)
+        if tenant.share.is_reached_by(held + more):
             return False
         free = limits.sessions - tenants.sessions - (session.seats - 1)
         if free > 0:

@@ -13,6 +13,7 @@ from array import array
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from enum import IntEnum, auto
 from functools import cache
+from heapq import nsmallest
 
 from ringserve.head.cache import KvCache
 from ringserve.head.effort import Effort
@@ -34,6 +35,8 @@ TURN = 1.5
 less, the ring would do little but compute again."""
 SLACK_BLOCKS = 16
 """Asked of a draining head beyond what a prompt lacks, so that its answer can grow."""
+SHORTLIST = 32
+"""So many victims in a row come from as many tenants, which spares a walk over all for each."""
 
 
 class Right(IntEnum):
@@ -248,16 +251,21 @@ class Allocator:
             right, session = holder
             return right, -self._room.weighted_blocks(session.tenant), -session.opened_at
 
-        while True:
-            weakest: list[tuple[Right, Session]] = []
-            for tenant in (*self._flex, *self._tenants):
+        def weakest_of(tenants: Iterable[Tenant]) -> Iterator[tuple[Right, Session]]:
+            for tenant in tenants:
                 holders = line(tenant, self._is_within_share(tenant))
                 while holders and holders[-1][1] not in tenant.started:
                     holders.pop()
-                weakest += (each for each in holders[-1:] if each[0] < below)
-            if not weakest:
-                return
-            yield min(reversed(weakest), key=order)[1]
+                yield from (each for each in holders[-1:] if each[0] < below)
+
+        while True:
+            tenants = [each for each in (*self._flex, *self._tenants) if each.started][::-1]
+            if len(tenants) > SHORTLIST:
+                tenants = [s.tenant for _, s in nsmallest(SHORTLIST, weakest_of(tenants), order)]
+            for _ in range(SHORTLIST):
+                if not (weakest := min(weakest_of(tenants), key=order, default=None)):
+                    return
+                yield weakest[1]
 
     def _free(self, lacking: Callable[[], int], right: Right) -> int:
         """Preempt until no blocks will be `lacking`. Return how many could not be found."""

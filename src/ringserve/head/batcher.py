@@ -131,7 +131,7 @@ class Batcher:
         left_s = session.token_due + DOUBT * pace.budget.limits.first_token_s - now
         if pace.transit_s + rows / pace.prefill_rows_per_s <= left_s:
             return False
-        where = self._queues.devices, session.tenant, pace
+        where = self._queues.devices, self._queues.tenants, session.tenant, pace
         return rows > shares.owed_rows_per_s(*where) * (left_s - shares.transit_s(*where))
 
     def _make_late(self, session: Session) -> None:

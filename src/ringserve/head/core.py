@@ -378,17 +378,16 @@ class Head:
     # Sessions
 
     def open(self, gateway: int, request: Open, now: float, beside: Iterable["Head"] = ()) -> None:
-        """`beside` are the heads of this ring's other generations."""
+        """`beside` are the heads of this ring's other generations and placements."""
         if self.closing.refuses(request):
             self.out.append((gateway, Ended(self.id, request.session, "draining", 1)))
             return
         if self._service is None or not self.serving or self._handed_over:
             self.out.append((gateway, Ended(self.id, request.session, "lost")))
             return
-        tenants = self._service.work.tenants
-        tenants.beside = [head.work.tenants for head in beside if head.work]
+        for work in filter(None, (head.work for head in beside)):
+            self._service.work.allowance.meet(work.allowance)
         self._service.open(gateway, request, now)
-        tenants.beside = []  # Or a generation that has ended would stay in memory.
 
     def resume(self, gateway: int, request: Resume) -> None:
         service = self._service

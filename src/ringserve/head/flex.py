@@ -11,6 +11,7 @@ from collections.abc import Sequence
 
 from ringserve.head.epoch import Epoch, NewBatch, Step
 from ringserve.head.schedule.budget import MAX_STEP_ROWS
+from ringserve.head.session import Tenant
 from ringserve.head.states import AWAITS_PREFILL, State
 from ringserve.head.tables import Span
 from ringserve.head.work import Work
@@ -95,7 +96,10 @@ def unstarve(work: Work, served_s: float, stall_s: float) -> None:
         )
         is_starved = is_idle and max(session.silent_since, session.read_at) < served_s - STARVED_S
         may_go = session.is_flex and is_starved and tenant.sessions < MOST_PROMOTED
-        if may_go and (session.started or not session.tenant.is_at_its_limit):
-            others = (each for each in session.tenant.promoted if each.state is not State.CLOSED)
-            session.tenant.promoted = [*others, session]
+        if may_go and (session.started or not _awaits_its_own(work, session.tenant)):
             work.promote(session, tenant, served_s)
+
+
+def _awaits_its_own(work: Work, tenant: Tenant) -> bool:
+    """Only this head's flex work counts, or a tenant that stays at its limit would end no drain."""
+    return tenant.share.is_reached_by(work.allowance.flex_work(tenant.name))

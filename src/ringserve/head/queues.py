@@ -19,7 +19,7 @@ class Queues:
     """Each dictionary is a set, in the order of arrival."""
 
     def __init__(self, tenants: Tenants, pace: Pace) -> None:
-        self._tenants = tenants
+        self.tenants = tenants
         self._pace = pace
         self.devices = Devices()
         self.devices.heads[tenants] = pace
@@ -52,7 +52,7 @@ class Queues:
     def join(self, devices: Devices) -> None:
         for session in self.queued:
             self.waiting_for(session).remove(session)
-        devices.heads[self._tenants] = self.devices.heads.pop(self._tenants)
+        devices.heads[self.tenants] = self.devices.heads.pop(self.tenants)
         self.devices = devices
         for session in self.queued:
             self.waiting_for(session).add(session, self._pace.rows_for(session))

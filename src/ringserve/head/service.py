@@ -244,6 +244,7 @@ class Service:
         """The cache is lost, so the gateways must replay every session."""
         self.totals.preempted += self.work.allocator.preemptions
         self.work.join(Devices())
+        self.work.allowance.leave()
         for session in self._requests():
             self._tell(session, "lost")
 

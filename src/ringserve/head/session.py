@@ -7,6 +7,7 @@ positions are run again: usage records count each attempt's positions once, in r
 import math
 import struct
 from array import array
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import IntEnum
 from hashlib import blake2b
@@ -59,6 +60,8 @@ class Tenant:
 
     name: str
     share: Share
+    is_used_up: Callable[[str, Share], bool]
+    """See `Allowance`."""
     sessions: int = 0
     tokens: int = 0
     """Of all its sessions, prompts and answers together."""
@@ -76,8 +79,6 @@ class Tenant:
     """When some of its prefill last left."""
     stuck_s: float = 0
     """For how long none of its new prompts could start."""
-    promoted: list["Session"] = field(default_factory=list)
-    """Flex sessions that have left it in a drain. They still count against its limits."""
 
     @property
     def is_slowed(self) -> bool:
@@ -86,10 +87,7 @@ class Tenant:
     @property
     def is_at_its_limit(self) -> bool:
         """Flex sessions are held to the tenant's limits as they start, so that none is refused."""
-        away = [len(s.tokens) for s in self.promoted if not (s.state is State.CLOSED or s.rests)]
-        return 0 < self.share.sessions <= len(self.started) + len(
-            away
-        ) or 0 < self.share.cache_rows <= self.blocks * BLOCK_ROWS + sum(away)
+        return self.is_used_up(self.name, self.share)
 
 
 @dataclass(eq=False, slots=True)

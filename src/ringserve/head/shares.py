@@ -56,6 +56,7 @@ def weigh(tenants: Tenants, pace: Pace) -> float:
         read = (s for s in tenant.started if s.state not in STREAMING and not s.is_fetching)
         tenant.flying_rows = pace.plain_rows_of([(s, s.returned, s.sent) for s in read])
         total, streams = total + context, streams + len(contexts)
+    tenants.decode_rows = sum(tenant.decode_rows for tenant in tenants)
     return total / max(1, streams)
 
 
@@ -159,18 +160,21 @@ def seats(tenants: Tenants, streams: int) -> float:
     return max(streams * (1 - resting / max(rows, 1)), min(streams, 1))
 
 
-def owed_rows_per_s(devices: Devices, tenant: Tenant, pace: Pace) -> float:
-    """The plain rows of prefill for which other tenants' streams would make room."""
-    weights = {each.name: each.share.weight for each in (*devices.tenants, tenant)}
-    rows = [(each.name, each.decode_rows) for each in devices.tenants]
-    own = sum(count for name, count in rows if name == tenant.name)
-    taken = pace.load.most * own / max(1, sum(count for _, count in rows))
-    share = tenant.share.weight / sum(weights.values()) - taken
-    return SURE_SPEED * pace.most_rows_per_s * max(0, share) * (len(weights) > 1)
+def owed_rows_per_s(devices: Devices, tenants: Tenants, tenant: Tenant, pace: Pace) -> float:
+    """The plain rows of prefill for which other tenants' streams would make room.
+
+    `tenants` are those of the head that asks.
+    """
+    if tenants.is_alone(tenant, tenants.on_devices):
+        return 0
+    own = sum(each.decode_rows for head in devices.heads if (each := head.get(tenant.name)))
+    taken = pace.load.most * own / max(1, sum(head.decode_rows for head in devices.heads))
+    share = tenants.share_of(tenant, tenants.on_devices) - taken
+    return SURE_SPEED * pace.most_rows_per_s * max(0, share)
 
 
-def transit_s(devices: Devices, tenant: Tenant, pace: Pace) -> float:
+def transit_s(devices: Devices, tenants: Tenants, tenant: Tenant, pace: Pace) -> float:
     """How long a tenant's prefill will take to go round, once they have made that room."""
     aim_s = TRANSIT_SHARE * pace.budget.limits.first_token_s
-    is_quicker = pace.transit_s > aim_s and owed_rows_per_s(devices, tenant, pace)
+    is_quicker = pace.transit_s > aim_s and owed_rows_per_s(devices, tenants, tenant, pace)
     return aim_s if is_quicker else pace.transit_s

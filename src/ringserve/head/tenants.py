@@ -6,7 +6,7 @@ and placements may use the same memory, so their tenants count too. Time is shar
 """
 
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 
 from ringserve.head.session import Session, Tenant
 from ringserve.protocol.ring import Claim
@@ -30,17 +30,18 @@ class Elsewhere:
 class Tenants:
     """A tenant is here from its first session's start until its last one's end."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_used_up: Callable[[str, Share], bool]) -> None:
+        self._is_used_up = is_used_up
         self.on_devices = Elsewhere()
         self.in_cache = Elsewhere()
         self.is_draining = False
         """A newer placement's head takes the new requests."""
-        self.beside: list[Tenants] = []
-        """Those of this ring's other generations, while a new session is being judged."""
         self.sessions = 0
         """Of all tenants. A session counts as its `seats`."""
         self.awaited = 0
         """Those of them that are choices which their groups have yet to open."""
+        self.decode_rows = 0.0
+        """The sum of theirs."""
         self._by_name: dict[str, Tenant] = {}
         self._weights = 0.0
 
@@ -53,9 +54,8 @@ class Tenants:
     def __contains__(self, tenant: Tenant) -> bool:
         return self._by_name.get(tenant.name) is tenant
 
-    def on_ring(self, name: str) -> list[Tenant]:
-        """What counts against a tenant's own limits."""
-        return [each._by_name[name] for each in (self, *self.beside) if name in each._by_name]
+    def get(self, name: str) -> Tenant | None:
+        return self._by_name.get(name)
 
     def claims(self) -> list[Claim]:
         return [Claim(tenant.name, tenant.share.weight, tenant.blocks) for tenant in self]
@@ -66,7 +66,7 @@ class Tenants:
 
     def named(self, name: str, share: Share) -> Tenant:
         """The tenant, with its newest share. A new one is not counted until `add`."""
-        tenant = self._by_name.get(name) or Tenant(name, share)
+        tenant = self._by_name.get(name) or Tenant(name, share, self._is_used_up)
         if tenant.sessions:
             self._weights += share.weight - tenant.share.weight
         tenant.share = share
@@ -99,6 +99,8 @@ class Tenants:
         self.sessions += seats
         if not tenant.sessions:
             del self._by_name[tenant.name]
+            self.decode_rows -= tenant.decode_rows
+            tenant.decode_rows = 0
             self._weights = self._weights - tenant.share.weight if self._by_name else 0
             for others in (self.on_devices, self.in_cache):
                 others.absent_weight += others.weights.get(tenant.name, 0)

@@ -15,6 +15,8 @@ from dataclasses import dataclass, field
 from itertools import chain, islice
 from operator import attrgetter
 
+import numpy as np
+
 from ringserve.head.session import Priority, Session
 
 LOOK_AHEAD = 32
@@ -33,7 +35,10 @@ class TenantQueue:
     virtual_time: float
     """The rows that the tenant has had, divided by its weight."""
     weight: float
+    slot: int = 0
+    """Its place in `Waiting._sizes`."""
     sessions: list[Session] = field(default_factory=list)
+    started: dict[Session, None] = field(default_factory=dict)
     rows: float = 0
     late_rows: float = 0
     late_share: float = 0
@@ -80,6 +85,9 @@ class Waiting:
         """What each session adds to `rows`."""
         self._turns: list[TenantQueue] = []
         """The queues by virtual time."""
+        self._slots: list[TenantQueue] = []
+        self._sizes = np.zeros((2, 16))
+        """Each queue's rows and weight, so that no forecast loops over thousands of tenants."""
         self._weights = 0.0
         self._virtual_time = 0.0
         """What each queue would have had if all were served at once. New ones start there, since at
@@ -105,8 +113,12 @@ class Waiting:
             # Neither a tenant's past nor its absence earns it anything.
             ends = [each.virtual_time for each in self._turns[:1] + self._turns[-1:]] or [0, 0]
             self._virtual_time = min(max(self._virtual_time, ends[0]), ends[1])
-            queue = TenantQueue(self._virtual_time, session.tenant.share.weight)
+            queue = TenantQueue(self._virtual_time, session.tenant.share.weight, len(self._slots))
             self.queues[session.tenant.name] = queue
+            if queue.slot == self._sizes.shape[1]:
+                self._sizes = np.hstack([self._sizes, self._sizes])
+            self._slots.append(queue)
+            self._sizes[1, queue.slot] = queue.weight
             self._weights += queue.weight
             bisect.insort(self._turns, queue, key=_VIRTUAL_TIME)
         bisect.insort(queue.sessions, session, key=ORDER)
@@ -115,26 +127,30 @@ class Waiting:
 
     def recount(self, session: Session, rows: float) -> None:
         """Take note that a waiting session has started, or that its rows have changed."""
-        if session.started:
-            self.started[session] = None
-        more, self._rows[session] = rows - self._rows[session], rows
         queue = self.queues[session.tenant.name]
+        if session.started:
+            self.started[session] = queue.started[session] = None
+        more, self._rows[session] = rows - self._rows[session], rows
         self.rows += more
         queue.rows += more
+        self._sizes[0, queue.slot] = queue.rows
         queue.late_rows += more * (session.priority is Priority.LATE)
 
     def remove(self, session: Session) -> None:
         self.recount(session, 0)
-        for sessions in (self._rows, self.started, self.replays):
+        queue = self.queues[session.tenant.name]
+        for sessions in (self._rows, self.started, queue.started, self.replays):
             sessions.pop(session, None)
         self.replay_rows *= bool(self.replays)
-        queue = self.queues[session.tenant.name]
         queue.sessions.remove(session)
         queue.neglected = None
         if not queue.sessions:
             del self.queues[session.tenant.name]
             self._turns.remove(queue)
             self._weights -= queue.weight
+            if (last := self._slots.pop()) is not queue:
+                self._sizes[:, queue.slot] = last.rows, last.weight
+                last.slot, self._slots[queue.slot] = queue.slot, last
         if not self._rows:
             self.rows = self._weights = 0  # Rounding errors must not add up.
 
@@ -148,7 +164,7 @@ class Waiting:
 
     def set_weight(self, queue: TenantQueue, weight: float) -> None:
         self._weights += weight - queue.weight
-        queue.weight = weight
+        queue.weight = self._sizes[1, queue.slot] = weight
 
     def first(
         self, suits: Callable[[Session], bool], among: Callable[[Session], bool] | None = None
@@ -184,15 +200,20 @@ class Waiting:
 
     def seconds_for(self, name: str, weight: float, rows: float, rows_per_s: float) -> float:
         """How long a tenant takes to get that many rows, while the others get their shares."""
-        others = (queue for other, queue in self.queues.items() if other != name)
-        return (rows + sum(min(q.rows, rows * q.weight / weight) for q in others)) / rows_per_s
+        queued, weights = self._sizes[:, : len(self._slots)]
+        others = np.minimum(queued, rows * weights / weight)
+        if own := self.queues.get(name):
+            others[own.slot] = 0
+        return (rows + float(others.sum())) / rows_per_s
 
     def check_invariants(self) -> None:
         assert set(self.started) == {session for session in self if session.started}
         assert set(self.replays) == {s for s in self if s.priority is Priority.REPLAY}
         assert self._turns == sorted(self._turns, key=_VIRTUAL_TIME)
-        assert set(self._turns) == set(self.queues.values())
+        assert set(self._turns) == set(self.queues.values()) == set(self._slots)
         for queue in self._turns:
+            assert tuple(self._sizes[:, queue.slot]) == (queue.rows, queue.weight)
+            assert set(queue.started) == {each for each in queue.sessions if each.started}
             assert queue.sessions == sorted(queue.sessions, key=ORDER)
             late = queue.sessions[queue.index(Priority.LATE) : queue.index(Priority.FLEX)]
             for rows, sessions in (queue.rows, queue.sessions), (queue.late_rows, late):

@@ -15,6 +15,7 @@ import math
 from collections.abc import Iterable
 
 from ringserve.head.allocator import TURN, Allocator
+from ringserve.head.allowance import Allowance
 from ringserve.head.batcher import Batcher
 from ringserve.head.cache import KvCache
 from ringserve.head.devices import Devices
@@ -56,8 +57,9 @@ class Work:
         self.pace = pace = Pace()
         self.sessions: dict[int, Session] = {}
         """Those that are not closed."""
-        self.tenants = tenants = Tenants()
-        self.flex = Tenants()
+        self.allowance = Allowance()
+        self.tenants = tenants = self.allowance.ordinary
+        self.flex = self.allowance.flex
         """The tenants of flex work, which is apart from their other sessions."""
         self.queues = queues = Queues(tenants, pace)
         self.regulator = Regulator(queues, tenants, pace)
@@ -118,6 +120,7 @@ class Work:
         """Make a flex session that has no row in flight an ordinary one of this tenant."""
         if session.started:
             self.allocator.preempt(session)
+        self.allowance.promote(session)
         self.devices.flex.remove(session)
         self.flex.remove(session)
         session.tenant, session.priority = tenant, Priority.PREEMPTED
@@ -200,6 +203,8 @@ class Work:
         self.room.forecast.most_risked_rows = most_risked_rows(
             self.cache.whole_size * BLOCK_ROWS, self.pace.most_rows_per_s * limits.silence_s
         )
+        for session in self.allowance.surplus():
+            self.allocator.preempt(session)
         self.allocator.give_turns(limits, passed_s, served_s)
         self.regulator.tick(limits, passed_s, now)
         others = [each for each in self.devices.heads if each is not self.tenants]

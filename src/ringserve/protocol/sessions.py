@@ -45,6 +45,19 @@ def tokens_of(transcript: bytes) -> Iterator[tuple[int, bytes]]:
         yield token, transcript[at - size : at]
 
 
+class Holdings(Struct, frozen=True, array_like=True):
+    """What counts against a tenant's limits."""
+
+    sessions: Annotated[int, Meta(ge=0)] = 0
+    tokens: Annotated[int, Meta(ge=0)] = 0
+
+    def __add__(self, other: "Holdings") -> "Holdings":
+        return Holdings(self.sessions + other.sessions, self.tokens + other.tokens)
+
+    def __sub__(self, other: "Holdings") -> "Holdings":
+        return Holdings(self.sessions - other.sessions, self.tokens - other.tokens)
+
+
 class Share(Struct, frozen=True, array_like=True):
     """A tenant's claim on each ring. A limit of 0 is no limit."""
 
@@ -58,6 +71,10 @@ class Share(Struct, frozen=True, array_like=True):
     @property
     def is_limited(self) -> bool:
         return bool(self.sessions or self.cache_rows)
+
+    def is_reached_by(self, held: Holdings) -> bool:
+        """Whether there is no room for one more session."""
+        return 0 < self.sessions <= held.sessions or 0 < self.cache_rows <= held.tokens
 
 
 class Open(Struct, frozen=True, tag=True):
@@ -108,6 +125,8 @@ class Open(Struct, frozen=True, tag=True):
     """Its client keeps a copy, or has resumed it before, so a drain waits `HOLD_S` for it."""
     queued_s: Annotated[float, Meta(ge=0)] = 0
     """For how long it has waited to start in earlier sessions, on rings that were working."""
+    elsewhere: Holdings = Holdings()
+    """The tenant's ordinary sessions under this ring's heads on other hosts."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -143,6 +162,9 @@ class Confirm(Struct, frozen=True, tag=True):
     asked_at: float
     is_last: bool = False
     """The gateway is stopping, and has passed on all that its clients are to get."""
+    elsewhere: dict[str, Holdings] | None = None
+    """By tenant, what flex work must leave to this ring's heads on other hosts. None if there is no
+    such head. Otherwise it also asks for `RingReport.tenants` and `Freed`."""
 
 
 class Wrote(Struct, frozen=True, tag=True):
@@ -303,11 +325,31 @@ class RingReport(Struct, frozen=True, tag=True):
     flex_running: int = 0
     flex_waiting: int = 0
     """Flex sessions with and without blocks. No figure of the ring's load counts them."""
+    tenants: dict[str, Holdings] = {}
+    """For one gateway: each limited tenant's ordinary sessions through the other gateways."""
+    flex_tenants: dict[str, Holdings] = {}
+    """Their flex sessions that hold blocks, through all gateways."""
 
     @property
     def flex_sessions(self) -> int:
         return self.flex_running + self.flex_waiting
 
 
-GatewayToHead = Open | Resume | Cancel | Confirm | Wrote | Refused
-HeadToGateway = Tokens | Held | Ended | Progress | RingReport | Wrote | Refused
+class Freed(Struct, frozen=True, tag=True):
+    """Sessions of the last report have ended. It leaves before their last tokens do."""
+
+    ring: RingId
+    tenants: dict[str, Holdings]
+    """The entries of `RingReport.tenants` that change."""
+
+
+class Recount(Struct, frozen=True, tag=True):
+    """A head sends it back, so the gateway knows that every earlier `Freed` has come."""
+
+    ring: RingId
+    session: int
+    """One that another head has refused."""
+
+
+GatewayToHead = Open | Resume | Cancel | Confirm | Recount | Wrote | Refused
+HeadToGateway = Tokens | Held | Ended | Progress | RingReport | Freed | Recount | Wrote | Refused

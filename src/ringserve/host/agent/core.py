@@ -47,7 +47,16 @@ from ringserve.protocol.fence import Notice, Refused, RingId, admits
 from ringserve.protocol.health import Intake, Pulse
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, Returned, RingMessage
-from ringserve.protocol.sessions import Cancel, Confirm, Ended, GatewayToHead, Open, Resume, Wrote
+from ringserve.protocol.sessions import (
+    Cancel,
+    Confirm,
+    Ended,
+    GatewayToHead,
+    Open,
+    Recount,
+    Resume,
+    Wrote,
+)
 from ringserve.protocol.tier import Transfer
 
 TICK_S = 0.25
@@ -493,6 +502,7 @@ class AgentCore:
         self._gateways.remove(gateway)
         for member in self.members:
             if member.head:
+                member.allowances.hear(gateway, None, member.head.work)
                 member.head.gateway_left(gateway)
                 self._drain_head(member, member.head)
 
@@ -519,6 +529,9 @@ class AgentCore:
             case Confirm():
                 pipeline.member.confirm(message.asked_at, now)
                 head.confirmed(gateway, now if message.is_last else message.asked_at)
+                pipeline.member.allowances.hear(gateway, message.elsewhere, head.work)
+            case Recount():
+                head.out.append((gateway, message))
             case Wrote():
                 pipeline.member.written.add(message)
                 if message.at_once:
@@ -553,7 +566,7 @@ class AgentCore:
         if changed or report:
             member.health = health
             news = replace(head.announce(leased, now), gateways=len(self._gateways))
-            self.out += (do.ToGateway(gateway, news) for gateway in self._gateways)
+            self.out += member.allowances.reports(news, self._gateways, head.work)
         if changed:
             self.send_status(now)
         self._drain_head(member, head, now)
@@ -565,6 +578,7 @@ class AgentCore:
         if head.notes:
             self.out += (do.Log(member.id, note) for note in head.notes)
             head.notes.clear()
+        self.out += member.allowances.freed(head.work)
         linked = self._gateways  # A held session's gateway is not.
         if messages := head.take_messages(len(linked), now):
             self.out += (do.ToGateway(to, message) for to, message in messages if to in linked)

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from ringserve.head import survey
 from ringserve.head.core import Head
+from ringserve.host.agent.allowances import Allowances
 from ringserve.host.agent.instructions import Instruction, ToPeer
 from ringserve.host.agent.lease import Lease
 from ringserve.host.agent.written import Written
@@ -73,6 +74,7 @@ class Membership:
         self.id = load.ring_id(ring.name)
         self._model = load.plan.name
         self.written = Written(self.id)
+        self.allowances = Allowances(self.id)
         self.ring = ring
         self.lease = Lease()
         self.head = (
@@ -109,9 +111,9 @@ class Membership:
         self._returned: HeartbeatId | None = None
 
     def is_beside(self, other: "Membership") -> bool:
-        """Whether it is the same ring of the same model, in another generation."""
+        """Whether it is the same ring of the same model, in another generation or placement."""
         is_same = (self._model, self.id.ring) == (other._model, other.id.ring)
-        return is_same and self.id.generation != other.id.generation
+        return is_same and self.id != other.id
 
     def amend(self, load: Load, draining: bool, now: float) -> None:
         self.lease_s = load.plan.lease_s(self.ring)

@@ -1,0 +1,69 @@
+"""A tenant's own limits count both tiers, and all the heads of its ring."""
+
+import pytest
+
+from ringserve.head import flex as flex_work
+from ringserve.protocol.sessions import Holdings, Share
+from tests.head.ring import Pipeline
+
+LIMITS = [Share(sessions=2), Share(cache_rows=200)]
+
+
+def running(rings, requests):
+    """How many get a token in the same second."""
+    for ring in rings:
+        ring.run(1)
+    before = [len(each.tokens) for each in requests]
+    for ring in rings:
+        ring.run(1)
+    return [len(each.tokens) > count for each, count in zip(requests, before, strict=True)]
+
+
+def two_heads():
+    old, new = Pipeline(4), Pipeline(4)
+    old.head.work.allowance.meet(new.head.work.allowance)
+    return old, new
+
+
+@pytest.mark.parametrize("share", LIMITS)
+@pytest.mark.parametrize("has_two_heads", [False, True])
+def test_flex_work_pauses_for_its_tenant_s_other_requests_and_then_goes_on(share, has_two_heads):
+    rings = two_heads() if has_two_heads else (Pipeline(4),)
+    flex = [rings[0].ask(100, 400, flex=True, share=share) for _ in range(3)]
+    assert running(rings, flex) == [True, True, False]
+    chat = [rings[-1].ask(100, 400, share=share) for _ in range(3)]
+    assert running(rings, flex + chat) == [False] * 3 + [True, True, False]
+    for ring in reversed(rings):
+        ring.run_dry()
+    assert all(each.finished for each in flex + chat[:2]) and chat[2].ended == "overloaded"
+
+
+@pytest.mark.parametrize("share", LIMITS)
+def test_flex_work_waits_for_another_head_s_until_that_has_closed(share):
+    old, new = two_heads()
+    flex = [old.ask(100, 2000, flex=True, share=share) for _ in range(2)]
+    old.run(1)
+    flex += [new.ask(100, 2000, flex=True, share=share) for _ in range(2)]
+    assert running((old, new), flex) == [True, True, False, False]
+    old.head.close()
+    assert running([new], flex[2:]) == [True, True]
+
+
+def test_flex_work_leaves_what_is_held_under_another_host():
+    ring = Pipeline(4)
+    flex = [ring.ask(100, 2000, flex=True, share=LIMITS[0], tenant="t") for _ in range(3)]
+    for sessions, expected in (1, 1), (2, 0), (0, 2):
+        ring.head.work.allowance.elsewhere = {"t": Holdings(sessions, 0)}
+        assert sum(running([ring], flex)) == expected
+
+
+def test_a_drain_ends_though_the_tenant_stays_at_its_limit_under_the_next_head(monkeypatch):
+    monkeypatch.setattr(flex_work, "PATIENCE_S", 3)
+    old, new = two_heads()
+    flex = [old.ask(100, 200, flex=True, share=LIMITS[0]) for _ in range(2)]
+    old.run(0.5)
+    old.head.closing.assigned(1, leaving=True)
+    chat = [new.ask(100, 5000, share=LIMITS[0]) for _ in range(2)]
+    assert running((old, new), flex + chat) == [False, False, True, True]
+    old.run(30)
+    assert all(each.finished for each in flex)
