@@ -155,3 +155,13 @@ def test_a_resting_list_leaves_room_for_its_tenant_s_next():
     taken.append(ring.hoard(10))
     most_held(ring)
     assert all(each.finished for each in taken)
+
+
+def test_streams_do_not_slow_down_for_ever_for_a_list_that_they_thereby_hold_back():
+    ring = ModelRing(Shape((8,) * 2, 1, row_us=60, check_order=False))
+    for _ in range(300):
+        ring.ask(5, 100_000)
+    ring.run(5)
+    request = ring.ask(8 * 8000, 1, choices=Choices((8000,) * 8, (Options(1),) * 8))
+    ring.run(140)
+    assert request.count == 8

@@ -8,8 +8,8 @@ No wait may close a cycle. This is all that a session can wait for:
 
 - A borrower waits for its lender, which then has the borrower's turn and its right to start.
   If a less urgent lender lacks room, the borrower reads the rows itself.
-- A new prompt waits while its tenant's streams are slowed. They slow down only for other streams
-  and for requests that have begun, and none of those waits for that.
+- A new prompt or choice waits while its tenant's streams are slowed. They never slow down for the
+  sake of a session that waits like this.
 - A session that lacks room waits for running answers, and in the end takes its turn from them.
 - Rows in flight, and blocks from the host tier, wait for nothing that the head decides.
 """

@@ -278,11 +278,10 @@ class Session(Whole):
 
     @property
     def is_barred(self) -> bool:
-        """Whether it may not start, whatever the room. Streams slow down for the requests that
-        have begun, so a slowed tenant holds back only new ones."""
+        """Whether its tenant has too much under way for it to start, whatever the room."""
         if self.is_flex:
             return self.tenant.is_at_its_limit
-        return self.tenant.is_slowed and self.refusable and not self.has_begun
+        return self.tenant.is_slowed and self.refusable
 
     @property
     def unsent_rows(self) -> int:

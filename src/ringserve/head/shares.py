@@ -114,6 +114,8 @@ def _press(
     for name, queue in waiting.queues.items():
         want = wants[name]
         weight, answers = want.weight, queue.sessions[: queue.index(Priority.PROMPT)]
+        # Streams that slowed down for a session which that holds back would do so for ever.
+        answers = [each for each in answers if not each.is_barred]
         if not all(each.lacks_room for each in answers):
             dues = [each.silent_since + unserved_s + silence_s for each in answers]
             share = min(rate_for(answers, dues) / top_speed, MOST_BOOST)
@@ -129,7 +131,7 @@ def _press(
             is_waiting = not all(each.has_begun for each in late)
             queue.late_share = min(need, LATE_SHARES[is_waiting]) * (need >= LATE_SHARES[0])
             queue.late_share = max(queue.late_share, SHUT_SHARE * bool(door and door.is_shut))
-            begun = [each for each in late if each.has_begun]
+            begun = [each for each in late if each.has_begun and not each.is_barred]
             # Streams give way only for the longest silence, since slowing them makes all miss.
             dues = [max(s.deadline, s.silent_since + unserved_s + silence_s) for s in begun]
             need = rate_for(begun, dues) / top_speed
