@@ -116,6 +116,9 @@ def test_an_edited_id_does_not_choose_a_canary_that_has_no_share():
     for name in (edited, replace(edited, nonce=drawn.nonce)):
         assert rig.ask("new", key=str(name), grant=PLAIN).code == "permission_denied"
     assert answered("old", key=str(drawn)) == drawn and drawn.generation == 2
+    earlier = load(2, share=0.0, b=SERVING)  # An earlier release's gateways gave out its ids.
+    rig.assign(load(1, a=SERVING), replace(earlier, load=replace(earlier.load, is_sealed=False)))
+    assert answered("new", key=str(edited)).generation == 2
 
 
 def test_scores_count_only_as_the_prompt_that_they_score():

@@ -12,9 +12,11 @@ Found by an independent tester, a model: `edited-id-names-a-held-generation.py`.
 0%, a resend needs that tag, a key that the store has bound, or an event id, which has a tag already.
 
 A tag at the id's end would be simpler, but a gateway of 0.14.0 would take that id for a plain key, and answer and bill it anew. Ids are not
-doubted while the canary has a share: any client can then draw it, and stay there with a `session_id`, and ids of 0.14.0 must still work.
+doubted while the canary has a share: any client can then draw it, and stay there with a `session_id`.
+The first version also refused earlier releases' ids, which the upgrade tests caught. The loader now marks a canary that it saves while every
+gateway has its own release, and only such a canary's ids are doubted.
 
 **Test.** `test_an_edited_id_does_not_choose_a_canary_that_has_no_share`. The script passes.
 
-**Cost.** At 0%, two true resends by completion id get a 403: that of a request which had its own `Idempotency-Key`, whose nonce is
-the key's, and that of an answer by a gateway of 0.14.0. The key itself still works, as does `Last-Event-ID`.
+**Cost.** At 0%, a resend by completion id gets a 403 if the request had its own `Idempotency-Key`, whose nonce is the key's. The key itself
+still works, as does `Last-Event-ID`. A canary that was loaded before or during an upgrade is not guarded. A stored load has one more optional field.

@@ -217,9 +217,10 @@ class Placer:
         """
         if not request.origin:
             return bool(request.arrival.generation)
-        if request.key_state is KeyState.BOUND or generation.load.share != 0:
+        load = generation.load
+        if request.key_state is KeyState.BOUND or load.share != 0 or not load.is_sealed:
             return False
-        sealed = sealed_nonce(self._rings.cluster_id, request, generation.load)
+        sealed = sealed_nonce(self._rings.cluster_id, request, load)
         return request.nonce != sealed and not is_true_resume(self._rings, request)
 
     def _rate_wait_s(self, now: float, request: Request) -> float:

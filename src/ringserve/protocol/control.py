@@ -65,6 +65,8 @@ class Load(Struct, frozen=True):
     """Raised with each change of its plan, so that a host reads again what it had failed to."""
     label: str = ""
     """The operator's name for the weights."""
+    is_sealed: bool = False
+    """It was saved as a canary while every gateway sealed its ids: see `gateway.seals`."""
 
     def ring_id(self, ring: str) -> RingId:
         return RingId(self.generation, self.load_id, ring, self.placements.get(ring, 0))

@@ -4,6 +4,7 @@ import zlib
 
 from msgspec import msgpack
 
+from ringserve import __version__
 from ringserve.backends.interface import Pin
 from ringserve.loader import models
 from ringserve.loader.journal import records
@@ -74,10 +75,11 @@ def save(
     label: str = "",
 ) -> None:
     """Journal a new generation. It starts only once the caller names it in an intent."""
+    releases = {gateway.hello.software for gateway in review.fleet.gateways.values()}
     load = Load(
         target.generation, load_id, target.plan, pin, share, review.journal.unix_time,
         change.by, change.reason, rolls_back, follows=models.newest(review.state, lineage),
-        label=label,
+        label=label, is_sealed=share is not None and releases <= {__version__},
     )  # fmt: skip
     review.journal.write(records.LoadSaved(load, target, lineage))
     note(review, change, "load", target.generation, "; ".join((target.plan.model, *notes)))
