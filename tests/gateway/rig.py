@@ -65,7 +65,9 @@ def load(
         name, "/model", rings, Reload(strategy="swap" if swap else "overlap", drain_s=drain_s)
     )
     pin = Pin("stand-in", "1", 1, 16384, {})
-    described = Load(generation, 1000 + generation, plan, pin, share=share, is_sealed=share is not None)
+    described = Load(
+        generation, 1000 + generation, plan, pin, share=share, is_sealed=share is not None
+    )
     return AssignedLoad(
         described, states, tuple(states), frozenset(resting), on_trial=frozenset(on_trial)
     )

@@ -4,6 +4,7 @@ from itertools import count, islice
 
 import pytest
 
+from ringserve.gateway.placing import Placer
 from ringserve.head.batcher import Batcher
 from ringserve.host.agent.hosted import HostedRing
 from ringserve.idempotency.rules import Batch
@@ -89,3 +90,9 @@ def test_a_weaker_rule_is_caught(monkeypatch, tmp_path, rule):
     models = write_models(tmp_path)
     seeds = islice((seed for seed in count(1000) if aim_of(seed) is AIMS[aim]), 30)
     assert any(complaint in simulate(seed, models).failure for seed in seeds)
+
+
+def test_a_start_under_a_revoked_key_is_caught(monkeypatch, tmp_path):
+    weaken(monkeypatch, Placer, "check_rights", "return revoked_key()", "return None")
+    models = write_models(tmp_path)
+    assert any("revoked key" in simulate(seed, models).failure for seed in range(7, 300, 10))

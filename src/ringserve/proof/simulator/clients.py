@@ -9,6 +9,7 @@ from ringserve.proof.history import Exchange
 from ringserve.proof.mix import Mix, text
 from ringserve.proof.oracle import Body
 from ringserve.proof.simulator.gateway import Call, Gateway
+from ringserve.proof.simulator.keys import TENANTS
 from ringserve.proof.simulator.world import World
 
 MAX_MESSAGES = 6
@@ -40,7 +41,7 @@ class Clients:
         random = self._world.random
         if not self.stopped:
             for _ in range(random.choice([1] * 15 + [8])):
-                self._ask(random.choice("ab"), random.choice(self._names), self._opening())
+                self._ask(random.choice(TENANTS), random.choice(self._names), self._opening())
             self._world.after(random.expovariate(per_s), partial(self.start, per_s))
 
     def _opening(self) -> Messages:

@@ -122,7 +122,10 @@ class Gateway(Process):
         call.copy = call.earlier.copy if call.earlier else ""
         ask = replace(parse(msgspec.json.encode(call.body), chat=None), copy=call.copy)
         sent_at = EPOCH_S + self.world.now
-        arrival = Arrival(client, call.tenant, ask, sent_at, call.key, keeps_copy=True)
+        credential = self._site.keys.credential(call.tenant)
+        arrival = Arrival(
+            client, call.tenant, ask, sent_at, call.key, None, credential, keeps_copy=True
+        )
         if call.earlier and (position := call.earlier.position):
             name = position.completion
             copy = checked(Scope("", call.tenant, name.request, name.load_id), call.copy)
@@ -265,8 +268,16 @@ class Gateway(Process):
 
     def _feed(self, event: Callable[[*Args], None], *args: *Args) -> None:
         """Give the core an event, and carry out its instructions."""
+        requests = self.core.roster.requests.values() if self._site.keys.vary else ()
+        before = {each: (each.session, each.made) for each in requests}
         event(*args)
         self.core.check_invariants()
+        for request in (*before, *requests):
+            session, made = before.get(request, (0, 0))
+            has_started = request.session != session or request.made
+            if has_started and not made and request.draft:
+                model = request.draft.generation.model
+                self._site.keys.require_allowed(request.arrival.credential, model)
         orders = self.core.out[:]
         self.core.out.clear()
         for order in orders:

@@ -59,6 +59,7 @@ def write_models(folder: Path) -> list[Path]:
 def simulate(seed: int, models: list[Path], trace: Callable[[str], None] | None = None) -> Result:
     world = World(seed, trace)
     cluster = Cluster(world, models)
+    cluster.site.keys.vary = seed % 10 == 7 and not aim_of(seed)
     day_s = aim.day_s if (aim := aim_of(seed)) else DAY_S
     waits = patch.multiple(retirement, WAIT_S=day_s / 10, WAITS=12)
     try:
@@ -177,9 +178,11 @@ def _endure(
     world = cluster.world
     clients = Clients(world, cluster.gateways, cluster.site.names, mix)
     clients.on_call = rules.called
+    cluster.site.keys.start(cluster.site.names)
     clients.start(requests_per_s)
     world.run_for(seconds)
     faults.heal_all()
+    cluster.site.keys.stop()
     world.run_for(1)
     clients.stopped = True
     _settle(cluster, rules)

@@ -10,6 +10,7 @@ from ringserve.backends.interface import Sizes
 from ringserve.host.mirror.image import Images
 from ringserve.loader.core import Loader
 from ringserve.proof.history import Processes, StageProcess
+from ringserve.proof.simulator.keys import Keys
 from ringserve.proof.simulator.limits import Limits
 from ringserve.proof.simulator.network import Network
 from ringserve.proof.simulator.usage import Usage
@@ -56,6 +57,10 @@ class Site:
     on_join: list[Callable[[Loader, str, Join], None]] = field(default_factory=list)
     on_assign: list[Action] = field(default_factory=list)
     numbers: "itertools.count[int]" = field(default_factory=lambda: itertools.count(1))
+    keys: Keys = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.keys = Keys(self.world)
 
     def model(self, name: str) -> str:
         """The model's name in the history. It is empty if loads rename the only model."""
