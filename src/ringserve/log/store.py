@@ -137,7 +137,7 @@ def open_store(identity: Identity, location: str | Path, state_dir: Path) -> Sto
     return LoneStore(identity, location)
 
 
-def create(location: str | Path, cluster_id: str, era: int = 0) -> None:
+def create(location: str | Path, cluster_id: str) -> None:
     """Make a new cluster's log. A loader that finds none takes its disk for an emptied one."""
     from ringserve.log.etcd import store as replicated
 
@@ -149,7 +149,7 @@ def create(location: str | Path, cluster_id: str, era: int = 0) -> None:
     with closing(Copy(location, cluster_id)) as copy:
         if copy.outline().last:
             raise RingserveError(f"{copy.database.path or 'the database'} already holds a log")
-        copy.add_confirmed(0, [Record().followed_by(0, "log", b"", era=era)])
+        copy.add_confirmed(0, [Record().followed_by(0, "log", b"")])
 
 
 def is_missing(location: str | Path, cluster_id: str) -> bool:

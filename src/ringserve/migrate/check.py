@@ -102,7 +102,11 @@ class Check:
         if awaited.for_s:
             progress = replace(progress, awaited=replace(awaited, returned=returned))
         if progress != before:
-            await self._writer.append("upgrade", msgspec.msgpack.encode(progress), ALL_BEFORE)
+            # The nodes vouch for this log, so it now outranks any that the old store's recovery
+            # gave up, which a node that was away may still have.
+            era = 0 if before.is_checked else int(progress.history.recovered_at)
+            payload = msgspec.msgpack.encode(progress)
+            await self._writer.submit("upgrade", payload, ALL_BEFORE, era).confirmed
             self._progress = progress
         # After a recovery some logs may be lost too, so the doubt lasts out its day as it does now.
         is_whole = core.state.gateways.keys() <= returned and not progress.history.recoveries

@@ -6,8 +6,8 @@ record. A log whose journal is missing or unfinished is converted again from the
 any point loses nothing. Up to the fence, the earlier release can still open its store.
 
 An operator who goes back to the earlier release restores its backup and recovers it, which gives up
-the log of the first upgrade. So a new log begins in the era of the old store's last recovery, and
-the copies of the first log lose every comparison with it.
+the log of the first upgrade. Nodes then set their copies of that aside, and a loader refuses its
+own. A new log has no era of its own until it is checked, since its old store may be an old disk.
 """
 
 import asyncio
@@ -107,7 +107,9 @@ class Upgrade:
             if location := self._old_location(stack):
                 old = stack.enter_context(tables.opened(location))
                 if 0 < self._format(old.journal) < FENCE:
-                    return _recovered_at(old.journal)
+                    from ringserve.migrate import journal
+
+                    return journal.recovered_at(old.journal)
         return 0
 
     async def _read_progress(self) -> Progress | None:
@@ -124,8 +126,7 @@ class Upgrade:
             return
         with tables.opened(self._location) as old:  # Its locks let one loader in at a time.
             if 0 < self._format(old.journal) < FENCE:
-                era = int(_recovered_at(old.journal))
-                self._create_if_missing(partial(logs.create, era=era))
+                self._create_if_missing(logs.create)
 
     def _create_if_missing(self, create: Callable[..., None]) -> None:
         self._store.reader.copy.close()  # It has the lock of an empty file, which a kill may leave.
@@ -241,12 +242,6 @@ async def _append(
         except FullError as error:
             explain(f"is waiting for room to convert an earlier store: {error}")
             await asyncio.sleep(BEAT_S)
-
-
-def _recovered_at(old: Tables) -> float:
-    from ringserve.migrate import journal
-
-    return journal.recovered_at(old)
 
 
 @asynccontextmanager
