@@ -1,17 +1,22 @@
 """`recover` takes back no change that the nodes remember until the operator has agreed to it."""
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
 from tests.loader.losses import loaded
 from tests.loader.world import PIN, plan, why
 
 RINGS = {"east": "h1", "west": "h2"}
+ONE = plan("a", RINGS)
 CHANGES = {
     "generation 2 was promoted": op.Promote(2, force=True),
     "generation 2 was held at 50%": op.Share(2, 0.5),
     "generation 1 lost ring west": op.Amend(plan("a", {"east": "h1"}), PIN),
     "generation 1 had its settings amended": op.Amend(plan("a", RINGS, drain_s=7), PIN),
+    "generation 1 had the standbys of ring west amended": op.Amend(
+        replace(ONE, rings=(ONE.rings[0], replace(ONE.rings[1], standby=("h4",)))), PIN
+    ),
     "ring west was drained": op.Drain(rings=("west",)),
 }
 

@@ -2,15 +2,18 @@
 
 import asyncio
 import shutil
+from contextlib import closing
 
 import pytest
 import uvloop
 
 from ringserve.log import disk
+from ringserve.log.copy import Copy
 from ringserve.log.errors import StoreError
 from ringserve.log.records import PAGE_BYTES
-from ringserve.log.restore import BACKUP
+from ringserve.log.restore import BACKUP, take_backup
 from tests.log.network import Network, end, held_by, lead, payloads, play, until
+from tests.log.stores import CLUSTER_ID
 from tests.postgres import postgres  # noqa: F401
 
 JOURNAL = [bytes([n]) * (PAGE_BYTES // 2) for n in range(5)]
@@ -90,5 +93,25 @@ def test_a_damaged_backup_is_named_and_not_passed_over(tmp_path, postgres):  # n
         async with net.loader() as store:
             with pytest.raises(StoreError, match=f"the backup in {net.disk} cannot be restored"):
                 await lead(store)
+
+    uvloop.run(play(test, Network(tmp_path, postgres.database())))
+
+
+def test_a_backup_s_damaged_record_leaves_the_database_s_log_as_it_is(tmp_path, postgres):  # noqa: F811
+    async def test(net):
+        net.disk.mkdir()
+        async with net.leader() as (store, writer):
+            await writer.append("journal", b"first")
+            await back_up(store, tmp_path)
+            await writer.append("journal", b"a later record")
+            await back_up(store, net.disk)
+        path = net.disk / "log.sqlite"
+        path.write_bytes(path.read_bytes().replace(b"a later record", b"a later reword"))
+        with closing(Copy(postgres.database(), CLUSTER_ID)) as own:
+            take_backup(tmp_path, own)
+            before = own.last_record()
+            with pytest.raises(StoreError, match="cannot be restored"):
+                take_backup(net.disk, own)
+            assert not own.damage and own.last_record() == before
 
     uvloop.run(play(test, Network(tmp_path, postgres.database())))

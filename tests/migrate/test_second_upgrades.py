@@ -18,7 +18,6 @@ from tests.migrate import folders
 from tests.migrate.folders import NODES
 from tests.migrate.stores import converted
 
-
 WITH_LOW_ERAS = """
 from ringserve.log.records import Record
 real = Record.followed_by

@@ -8,6 +8,8 @@ Found by a model that listed the known bugs of 0.14.0 from the journal.
 
 **Fix.** The offer lists each promotion, share, removed ring, amended setting and drain that the newest memory has and the log lacks. A load's `revision` tells which side is later. The loader refuses unless the request names each one, which the command does after an interactive yes or with `--take-back`. Nothing is merged. A change that no node in contact remembers cannot be shown.
 
+A second tester, a model, found that amended standbys were left out. They are listed too.
+
 **Tests.** `tests/loader/test_lost_changes.py`.
 
 **Cost.** `recover --yes` now fails in these cases until it gets `--take-back`.

@@ -1,11 +1,13 @@
 """Takes a backup in a loader's state folder into a store that keeps its log elsewhere."""
 
 import logging
+import sqlite3
 from contextlib import closing
 from pathlib import Path
 
 from ringserve.log.copy import Copy
-from ringserve.log.errors import StoreError
+from ringserve.log.errors import DamagedError, StoreError
+from ringserve.log.records import Row
 
 BACKUP = "backup.json"
 """A backup has this file. It goes once that copy of the log has caught up, or was halted."""
@@ -34,11 +36,21 @@ def _take_if_later(backup: Copy, own: Copy) -> None:
     theirs, ours = backup.outline(), own.outline()
     if theirs.rank <= ours.rank:
         return
-    with backup.transaction(), own.transaction(0):
-        if own.extent().last != ours.last:
-            raise StoreError("another loader has written to the store meanwhile")
-        extent, after = backup.extent(), 0
-        while rows := backup.page(after, extent.last):
-            own.write(extent, after, rows)
-            after = rows[-1].index
+    with backup.transaction():
+        extent = backup.extent()
+        with own.transaction(0):
+            if own.extent().last != ours.last:
+                raise StoreError("another loader has written to the store meanwhile")
+            after = 0
+            while rows := _page(backup, after, extent.last):
+                own.write(extent, after, rows)
+                after = rows[-1].index
     log.warning("the store now has the log of the backup in %s", backup.database.path)
+
+
+def _page(backup: Copy, after: int, upto: int) -> list[Row]:
+    """The store's transaction must not take the backup's damage for its own."""
+    try:
+        return backup.page(after, upto)
+    except (DamagedError, sqlite3.Error, UnicodeDecodeError) as error:
+        raise StoreError(f"it is damaged: {error}") from None

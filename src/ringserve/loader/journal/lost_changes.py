@@ -46,5 +46,9 @@ def _of_load(live: LiveLoad, theirs: AssignedLoad) -> Iterator[str]:
     if load.revision > ours.revision:
         names = set(map(written_name, theirs.ring_names))
         yield from (f"lost ring {ring.name}" for ring in live.planned() if ring.name not in names)
+        standbys = {ring.id.ring: set(ring.ring.standby) for ring in live.planned()}
+        for ring in load.plan.rings:
+            if standbys.get(ring.name, set(ring.standby)) != set(ring.standby):
+                yield f"had the standbys of ring {written_name(ring.name)} amended"
     if replace(load.plan, rings=()) != replace(ours.plan, rings=()):
         yield "had its settings amended"
