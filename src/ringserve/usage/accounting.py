@@ -130,8 +130,10 @@ class _Added(Struct, kw_only=True, array_like=True, gc=False):
     """The cached count that a request's id gains with its first token, and from what date."""
     flex_at: float = NEVER
     """From this date it is known as flex work."""
-    flex_until: float | None = None
-    """The date of its first tokens, if those came later, and were not sent as flex work."""
+    flex_span: tuple[float, float] | None = None
+    """In place of `flex_at`, if it was flex work only until its first tokens were sent."""
+    set_aside: list[Settlement] | None = None
+    """Only as it is stored. See `going_back`."""
 
 
 class Request(_Added, array_like=True, gc=False):
@@ -186,12 +188,15 @@ class Request(_Added, array_like=True, gc=False):
             if flex_at >= known_at:
                 return
             tokens_at, is_flex = known_at, self.is_flex(math.nextafter(known_at, math.inf))
-        flex_at = min(self.flex_at, flex_at)
-        self.flex_at = flex_at if is_flex or flex_at < tokens_at else NEVER
-        self.flex_until = tokens_at if not is_flex and flex_at < tokens_at < NEVER else None
+        flex_at = min(self.flex_at, flex_at, self.flex_span[0] if self.flex_span else NEVER)
+        stays_flex = is_flex or tokens_at == NEVER
+        self.flex_at = flex_at if stays_flex else NEVER
+        self.flex_span = (flex_at, tokens_at) if flex_at < tokens_at and not stays_flex else None
 
     def is_flex(self, before: float) -> bool:
-        return self.flex_at < min(before, NEVER) <= (self.flex_until or NEVER)
+        if self.flex_span:
+            return self.flex_span[0] < before <= self.flex_span[1]
+        return self.flex_at < before and self.flex_at < NEVER
 
     def id_by(self, before: float) -> str:
         at, ending = self.id_ending
@@ -227,7 +232,7 @@ class Request(_Added, array_like=True, gc=False):
                 rank = its_rank if its_rank > rank else rank
                 if its_completion > completion or not prompt:
                     prompt, completion = its_prompt, its_completion
-        tier = FLEX if self.flex_at < NEVER and self.is_flex(before) else ""
+        tier = FLEX if self.is_flex(before) else ""
         if rank >= 0:
             counts[tier, 0, RANKED[rank]] += sign
         free: dict[int, Bits] = {}

@@ -40,6 +40,7 @@ from ringserve.usage.accounting import Claim, Counts, Request, Settlement, claim
 from ringserve.usage.earlier.entries import OldEntries
 from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.gaps import add_gap
+from ringserve.usage.going_back import to_store
 from ringserve.usage.log import LENGTH
 from ringserve.usage.runs import Account, new_account, read_accounts, write_accounts
 from ringserve.usage.spared import Key
@@ -386,7 +387,7 @@ class Booking:
             latest = last if (last := request.counts_until) > request.first + LONG_S else None
             keeps_dates = row and row[3] == request.first and row[4] == latest  # Indexes cost most.
             dates = float(request.first), latest and float(latest)
-            (grown if keeps_dates else filed).append((*key, encode(request), *dates))
+            (grown if keeps_dates else filed).append((*key, encode(to_store(request)), *dates))
         into = "usage_requests (request, generation, details, began, latest)"
         grow = "(request, generation) DO UPDATE SET details = excluded.details"
         db.insert(into, grown, grow)
@@ -439,7 +440,7 @@ class Booking:
             request.outlived_at = min(request.outlived_at or NEVER, news.first)
         for each in news.ranges:
             request.learn(*each)
-        if news.claims and min(request.flex_at, news.flex_at) < NEVER:
+        if news.claims and (request.flex_span or min(request.flex_at, news.flex_at) < NEVER):
             request.settle_tier(news.flex_at, news.first_tokens[0], news.first_tokens[2])
         for claim in news.claims:
             request.claim(claim)

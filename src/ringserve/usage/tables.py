@@ -16,6 +16,7 @@ from ringserve.system.errors import DamagedError
 from ringserve.system.sql import Database
 from ringserve.usage.accounting import Attempt, Request
 from ringserve.usage.earlier import details as earlier
+from ringserve.usage.going_back import from_store
 
 HOUR_S = 3600
 DAY_S = 24 * HOUR_S
@@ -123,8 +124,8 @@ def encode(details: Request | Attempt) -> bytes:
 
 def decode_request(data: bytes) -> Request:
     if data.startswith(Request.FORMAT):
-        return _decode_request(data[1:])
-    return earlier.request(data)
+        return from_store(_decode_request(data[1:]))
+    return from_store(earlier.request(data))
 
 
 def decode_repeat(data: bytes, first: float) -> Attempt:
