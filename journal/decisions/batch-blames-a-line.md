@@ -32,6 +32,5 @@ between the second failure and the third.
 
 ## A key that can have no answer
 
-After `generation_retired` or `idempotency_key_reused`, the line's key has had its answer, and a new key would bill it twice. That is saved as an error,
-as the manual has always said. With `--generation` the same 410 says nothing of the line, so the run stops. `resend_expired` can befall a line that
-was never answered, so that line stays open until its key expires.
+After `generation_retired`, `resend_expired` or `idempotency_key_reused`, the line's key has had its answer, and a new key would bill it twice. That is saved as an error,
+as the manual has always said. With `--generation` the same 410 says nothing of the line, so the run stops.

@@ -91,7 +91,7 @@ def ends(folder):
     "refusal",
     [
         *("model_not_found", "generation_not_found", "permission_denied", "invalid_api_key"),
-        *("resend_expired", "model_error", "internal_error", "stalled", "malformed_request"),
+        *("model_error", "internal_error", "stalled", "malformed_request"),
         *(200, 400, 404, 413, 500),
     ],
 )

@@ -189,6 +189,20 @@ def test_a_turn_that_overtakes_the_news_of_its_last_answer_waits_for_it():
     assert [each.ring.generation for each in other.opens] == [2]
 
 
+def test_a_far_gateway_waits_for_news_for_as_long_as_its_own_takes():
+    one, far = Rig(*beside(TINY)), Rig(*beside(TINY))
+    far.report(2, "b", gateways=2)
+    far.wait(TICK_S)
+    [probe] = far.sent[Wrote]
+    far.wait(0.5)
+    far.hear(probe)
+    turn(one, "a topic", generation=2)
+    far.ask("a topic", "answer", "more")
+    far.wait(0.5)
+    far.hear(one.sent[Wrote][0])
+    assert [each.ring.generation for each in far.opens] == [2]
+
+
 def test_an_unknown_answer_is_waited_for_once_and_only_where_it_could_decide():
     rig = Rig(*beside(0.5))
     for options in ({"session_id": "s"}, {"generation": 1}, {}):

@@ -135,3 +135,25 @@ def test_keyed_flex_work_with_no_token_leaves_weights_that_it_would_not_get_now(
     rig.wait(3)
     assert [each.ring.ring for each in rig.opens] == ["b", "b", "a"]
     assert not any(each.error for each in clients)
+
+
+def test_a_begun_flex_stream_waits_for_a_ring_as_long_as_any_flex_work():
+    rig = Rig(load(1, a=SERVING))
+    client = rig.ask(**FLEX)
+    rig.give(rig.opens[0], 0)
+    rig.report(1, "a", healthy=False)
+    rig.wait(170)
+    assert not client.error
+    rig.wait(20)
+    assert client.code == "stalled"
+
+
+def test_a_queue_of_keyed_flex_work_keeps_no_drain_open_for_long():
+    rig = Rig(load(1, a=SERVING))
+    client = rig.ask(key="k", **FLEX)
+    [first] = rig.opens
+    rig.assign(load(1, a=RingState.DRAINING), load(2, b=SERVING))
+    for _ in range(65):
+        rig.hear(Progress(first.ring, [first.session], [first.session]))
+        rig.wait(1)
+    assert [each.ring.generation for each in rig.opens] == [1, 2] and not client.error

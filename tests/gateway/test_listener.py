@@ -1,6 +1,8 @@
 """A busy gateway's clients do not wait in the kernel's queue."""
 
 import asyncio
+import errno
+import select
 import socket
 from contextlib import ExitStack
 
@@ -50,3 +52,17 @@ def test_a_connection_that_waits_when_the_port_closes_is_served():
                 return await asyncio.get_running_loop().sock_recv(client, 10)
 
     assert asyncio.run(run()) == b"served"
+
+
+def test_a_connection_that_comes_just_as_the_port_closes_is_refused_and_not_reset():
+    async def run():
+        with socket.create_server(("127.0.0.1", 0)) as sock, socket.socket() as client:
+            listener, address = Listener(sock, asyncio.Protocol, lambda: 1), sock.getsockname()
+            accept = listener._accept
+            client.setblocking(False)
+            listener._accept = lambda: (accept(), client.connect_ex(address))
+            listener.close()
+            select.select([client], [client], [])
+            return client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+
+    assert asyncio.run(run()) == errno.ECONNREFUSED

@@ -284,3 +284,13 @@ def test_keys_in_a_later_format_are_refused(tmp_path):
 
     run(tmp_path, lambda desk: desk.writer.append("keys", msgspec.msgpack.encode([2])))
     assert "upgrade ringserve" in run(tmp_path, scene)
+
+
+def test_a_binding_comes_with_a_mark_that_would_show_its_loss(tmp_path):
+    async def scene(desk):
+        bound = await desk.begin(KEY, 7)
+        [*_, page] = [page async for page in desk.store.reader.pages("keys", 0)]
+        return bound.mark.index, page[-1].index
+
+    marked, written = run(tmp_path, scene)
+    assert marked == written

@@ -39,9 +39,9 @@ SLOWDOWN = 3
 """More requests are sent at once until a token takes this many times as long as it has at best."""
 OWN_FAULTS = (
     *("invalid_json", "invalid_value", "unsupported_parameter", "context_length_exceeded"),
-    *("body_too_large", "idempotency_key_reused", "generation_retired"),
+    *("body_too_large", "idempotency_key_reused", "generation_retired", "resend_expired"),
 )
-"""After the last two, the line's key has had its answer, and another would be billed again."""
+"""After the last three, the line's key has had its answer, and another would be billed again."""
 FAILURES = ("model_error", "internal_error")
 """Either the line or the model is at fault."""
 MOST_FAILURES = 3
@@ -161,9 +161,8 @@ class _Run:
         self._requests = self._bytes = 0
         self._has_room = asyncio.Event()
         self._outage = Outage()
-        self._refusal = ""
-        """Why a line was left open, though the gateways answer."""
-        self._has_retired = False
+        self._retired = ""
+        """Why `--generation` takes no more lines, once it does not."""
 
     def _client(self, urls: list[str]) -> httpx2.AsyncClient:
         named = {"Ringserve-Generation": str(self._generation)} if self._generation else {}
@@ -186,7 +185,7 @@ class _Run:
                 watchers.append(tasks.create_task(self._watch_health()))
                 for line in files.left():
                     await self._wait_for_fewer_than(self._window.size)
-                    if self._has_retired:
+                    if self._retired:
                         break
                     body = line.body(self._default)
                     self._requests, self._bytes = self._requests + 1, self._bytes + len(body)
@@ -200,7 +199,7 @@ class _Run:
         if files.input_has_changed:
             raise RingserveError("the input changed during the run; put it back to continue")
         if files.done < files.total:
-            raise RingserveError(self._refusal)
+            raise RingserveError(f"{self._retired}, so the open lines need a new run")
 
     async def _wait_for_fewer_than(self, requests: int) -> None:
         while self._requests >= requests or self._bytes > MOST_BYTES:
@@ -298,12 +297,8 @@ class _Run:
             if code == "idempotency_key_reused" and is_unnamed and body != line.body(None):
                 body = line.body(None)
                 continue
-            if code == "resend_expired":
-                self._refusal = f"line {line.number} can be sent again a day after its first try"
-                return None
             if self._generation and code == "generation_retired":
-                self._refusal = f"{why}, so the lines that have no output need a new run"
-                self._has_retired = True
+                self._retired = why
                 return None
             if code in OWN_FAULTS or (self._generation and code == "model_not_found"):
                 return response

@@ -51,6 +51,8 @@ MAX_REREADS = 3
 """After more losses with no token between them, reading the same rows again is no advance."""
 SOUND_S = 60.0
 """Flex work may wait through many losses, so they are forgiven it after this long with none."""
+KEYED_STAY_S = 60.0
+"""Keyed flex work with no token stays this long in a drain, where another gateway may answer it."""
 REFUSALS = {
     "overloaded": "every ring that could take this request is too busy; try again later",
     "draining": "the ring is being drained, and this gateway has not heard of it; "
@@ -321,10 +323,12 @@ class Answers:
                 may_leave = request.fixed is None and request.state in WAITING
                 if may_leave and (request.is_flex or deadlines.ring_is_coming(request)):
                     self._start_over(now, request)
-                else:
+                elif not request.is_flex:  # That has until the longest silence, begun or not.
                     self._roster.fail(request, error)
-            elif request.is_flex and _leaves_drain(request, self._router):
+            elif request.is_flex and _leaves_drain(now, request, self._router):
                 request.has_restarted |= bool(request.made)
+                if request.must_bind:  # Another gateway may have bound its key meanwhile.
+                    request.key_state = KeyState.UNKNOWN
                 self._start_over(now, request)
 
     def _start_over(self, now: float, request: Request) -> None:
@@ -388,7 +392,7 @@ class Answers:
         draft.unsent.clear()
 
 
-def _leaves_drain(request: Request, router: Router) -> bool:
+def _leaves_drain(now: float, request: Request, router: Router) -> bool:
     """Whether flex work starts again elsewhere. With a key, another gateway may be answering it."""
     ring = request.ring
     if not ring or request.fixed is not None:
@@ -403,7 +407,8 @@ def _leaves_drain(request: Request, router: Router) -> bool:
         return True
     if not ring.leaving:
         return False
-    if request.arrival.key:  # But a queue of them must not keep the model down, or a host in use.
-        may_stay = ring.generation.ending and router.can_answer(ring.generation.model)
+    if request.arrival.key:  # But a queue of them must keep no model down, and no drain open long.
+        is_early = now < ring.draining_since + KEYED_STAY_S
+        may_stay = is_early and generation.ending and router.can_answer(generation.model)
         return not (request.made or may_stay)
     return not request.made or (ring.generation.ending and not request.has_restarted)

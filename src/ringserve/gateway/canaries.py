@@ -5,11 +5,12 @@
 - Any other request draws: on its `session_id` if it has one, and otherwise at random. So does one
   whose last answer both sides have written.
 - The next turn can reach another gateway before that news does. So a request whose last answer is
-  unknown waits `NEWS_S` first, unless this is the only gateway. It is not waited for again, so
-  shared examples cost one wait.
+  unknown first waits as long as news takes, unless this is the only gateway. It is not waited for
+  again, so shared examples cost one wait. The gateway times its own news, which heads send back.
 - A canary with no share gets nothing, not even the conversations that it began.
 """
 
+from collections import deque
 from random import Random
 
 from msgspec.structs import replace
@@ -18,9 +19,12 @@ from ringserve.gateway.api.ids import parse_completion_id
 from ringserve.gateway.conversation import recognise
 from ringserve.gateway.recent import Recent
 from ringserve.gateway.requests import Arrival, Request
-from ringserve.gateway.rings import Generation, Rings
+from ringserve.gateway.rings import Generation, Rings, RingView
 
 NEWS_S = 0.1
+"""The wait is this much more than twice the longest recent round trip of news."""
+LONGEST_TRIP_S = 1.0
+TRIPS = 16
 NOBODY = 0
 """The author of an answer that was waited for in vain."""
 
@@ -36,6 +40,35 @@ class Canaries:
         """By client: each request that waits for news, its last answer, and when it came."""
         self.awaited: set[int] = set()
         """Those answers."""
+        self._trips_s = deque([0.0], TRIPS)
+        self._told: dict[int, float] = {}
+        """When each of the newest answers was told to a head, if that has yet to come back."""
+        self._timed: set[int] = set()
+        """The canaries for which that has been timed."""
+
+    def told(self, now: float, answer: int) -> None:
+        self._told[answer] = now
+        if len(self._told) > TRIPS:
+            del self._told[next(iter(self._told))]
+
+    def heard(self, now: float, answer: int, generation: int) -> None:
+        self.note(answer, generation)
+        if answer in self._told:
+            self._trips_s.append(min(now - self._told.pop(answer), LONGEST_TRIP_S))
+
+    def probes(self, now: float) -> list[tuple[RingView, int]]:
+        """A made-up answer for each new canary's head, so that the first wait is timed too."""
+        probes = []
+        self._timed &= self._rings.generations.keys()
+        for number, generation in self._rings.generations.items():
+            if not generation.is_canary or number in self._timed:
+                continue
+            shared = (r for r in generation.rings if r.healthy and r.report.gateways > 1)
+            if ring := next(shared, None):
+                self._timed.add(number)
+                self.told(now, answer := hash((now, number)) % (1 << 63))
+                probes.append((ring, answer))
+        return probes
 
     def note(self, answer: int, generation: int) -> None:
         authors = {generation, *(self._authors.find(answer) or ())}
@@ -66,11 +99,11 @@ class Canaries:
         self.awaited.add(answer)
         return True
 
-    def release(self, now: float, after_s: float = NEWS_S) -> list[Arrival]:
+    def release(self, now: float, *, at_once: bool = False) -> list[Arrival]:
         """Return the requests whose answer has become known, or that have waited so long."""
-        released = []
+        released, after_s = [], NEWS_S + 2 * max(self._trips_s)
         for client, (arrival, answer, since) in list(self._early.items()):
-            if self._authors.find(answer) or now - since >= after_s:
+            if at_once or self._authors.find(answer) or now - since >= after_s:
                 self.note(answer, NOBODY)
                 del self._early[client]
                 released.append(replace(arrival, waited_s=arrival.waited_s + now - since))

@@ -162,6 +162,8 @@ class Gateway:
             view = linked[answer % len(linked)]
             at_once = self.router.canaries.of(generation.model) is not None
             self.out.append(ToHead(view.head, Wrote(view.id, (answer,), at_once)))
+            if at_once:
+                self.router.canaries.told(now, answer)
 
     # Heads.
 
@@ -210,7 +212,7 @@ class Gateway:
             self.answers.progress(now, message)
         elif isinstance(message, Wrote):
             for answer in message.answers:
-                self.router.canaries.note(answer, view.id.generation)
+                self.router.canaries.heard(now, answer, view.id.generation)
             if not self.router.canaries.awaited.isdisjoint(message.answers):
                 self._admit_early(now)
         else:
@@ -294,6 +296,8 @@ class Gateway:
         for view in self.rings.views.values():
             if view.healthy and self._is_silent(now, view, late_s):
                 self._break(now, view, lost=False)
+        for view, answer in self.router.canaries.probes(now):
+            self.out.append(ToHead(view.head, Wrote(view.id, (answer,), at_once=True)))
         self._admit_early(now)
         self.answers.recounted(now)
         self.placer.place_waiting(now, is_tick=True)
@@ -310,7 +314,7 @@ class Gateway:
 
     def leave(self) -> None:
         """End whatever still runs with an error, and tell the loader."""
-        for arrival in self.router.canaries.release(self._ticked_at, after_s=-math.inf):
+        for arrival in self.router.canaries.release(self._ticked_at, at_once=True):
             self.out.append(Fail(arrival.client, stopping()))
         for request in list(self.roster.requests.values()):
             self.roster.fail(request, stopping())

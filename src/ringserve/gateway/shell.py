@@ -349,7 +349,7 @@ class Shell:
             self._loader = None
 
     def _from_loader(self, message: Assignment | Bound | Current | Hold) -> None:
-        if isinstance(message, Current):
+        if isinstance(message, Current | Bound):
             self._settings.state.keep_mark(message.mark)
         elif isinstance(message, Assignment):
             self._reporter.assigned(message)

@@ -11,6 +11,7 @@ from collections.abc import Callable, Collection, Mapping
 from typing import NoReturn, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from ringserve.idempotency.follower import KeyFollower
 from ringserve.idempotency.rules import Batch, Facts, Key, refusal
@@ -18,6 +19,7 @@ from ringserve.log.errors import FullError, StoreError
 from ringserve.log.writer import Pending, Writer
 from ringserve.protocol.control import SILENT_S, Bind
 from ringserve.protocol.link import Link
+from ringserve.protocol.marks import Mark
 from ringserve.protocol.operator import Problem
 from ringserve.system import clock
 from ringserve.system.waits import wait_at_most
@@ -36,7 +38,15 @@ log = logging.getLogger(__name__)
 
 
 class KeyService:
-    def __init__(self, follower: KeyFollower, writer: Writer, facts: Callable[[], Facts]) -> None:
+    def __init__(
+        self,
+        follower: KeyFollower,
+        writer: Writer,
+        facts: Callable[[], Facts],
+        mark_at: Callable[[int], Mark | None],
+    ) -> None:
+        """`mark_at` signs the index of a confirmed record."""
+        self._mark_at = mark_at
         self._follower = follower
         self._writer = writer
         self._facts = facts
@@ -108,8 +118,11 @@ class KeyService:
             self._waiting.clear()
             raise
         if self._facts().is_sure:
+            newest = self._newest.confirmed.result() if self._newest else None
+            mark, told = self._mark_at(newest.index) if newest else None, set()
             for (_, _, link), answer in zip(asked, answers, strict=True):
-                link.send(answer)
+                link.send(answer if link in told else replace(answer, mark=mark))
+                told.add(link)
 
     async def commit(
         self, requests: Collection[bytes], decide: Callable[[Batch, Mapping[bytes, Key], Facts], T]

@@ -363,6 +363,10 @@ class Loader:
         """Whether a later log may yet be found. Changes wait, and no halt is reported."""
         return not self.has_log or self.marks.awaits_holders(self.fleet)
 
+    def mark_at(self, index: int) -> Mark | None:
+        """For a confirmed record. There is none until this term's own first record is confirmed."""
+        return self.mark and self.signer.mark(Mark(self.mark.term, index))
+
     def key_facts(self, now: float) -> Facts:
         state = self.state
         recovery = state.recovered_at, state.keys_waived

@@ -527,7 +527,7 @@ class LoaderNode:
         self._has_given_up = False
         core.repeat(pending)
         core.awaits_loaders = True
-        keys = KeyService(self._keys, writer, lambda: core.key_facts(clock.now()))
+        keys = KeyService(self._keys, writer, lambda: core.key_facts(clock.now()), core.mark_at)
         leadership = Leadership(
             core, self._store, ToLog(writer, pending, folder, self._files), keys
         )

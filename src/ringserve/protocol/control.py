@@ -410,6 +410,8 @@ class Bound(Struct, frozen=True, tag=True):
     """The count of cached tokens that every answer states. None in a key from before 0.9.0."""
     refusal: str = ""
     """Why the store can give no answer for now. The other fields then mean nothing."""
+    mark: Mark | None = None
+    """A batch's first answer has one, so that the gateway can show the loss of these keys."""
 
 
 AgentToLoader = Join | AgentStatus | Verified

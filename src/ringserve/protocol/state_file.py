@@ -76,7 +76,9 @@ class StateFile:
 
     def keep_mark(self, mark: Mark | None) -> None:
         """Have `store_marks` store this. A loader has checked ours before it sends one."""
-        if mark and mark != self.mark:
+        held = self.mark
+        is_older = mark and held and mark.term == held.term and mark.index < held.index
+        if mark and mark != self.mark and not is_older:
             self.mark = mark
             self._mark_due.set()
 

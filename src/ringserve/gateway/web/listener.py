@@ -5,13 +5,22 @@ would wait in the kernel's queue, where they can be neither answered nor refused
 """
 
 import asyncio
+import ctypes
 import socket
+import struct
+import time
 from collections.abc import Callable
+from contextlib import suppress
 
 BACKLOG = 4096
 EXTRA_ACCEPTS = 16
 """So many more are taken than there is room for. Each then displaces an idle connection."""
 RETRY_S = 0.05
+HANDSHAKE_S = 0.02
+"""How long the handshakes that are under way get to end, before the port closes."""
+SO_ATTACH_FILTER = 26
+_DROP_SYN = (0x30, 0, 0, 13), (0x45, 0, 1, 0x02), (0x06, 0, 0, 0), (0x06, 0, 0, 0xFFFFFFFF)
+"""In classic BPF: load TCP's flags, and drop the packet if SYN is among them."""
 
 
 class Listener:
@@ -29,7 +38,16 @@ class Listener:
         self._watch()
 
     def close(self) -> None:
-        self._accept()  # The kernel would reset those that wait, and no balancer tries them again.
+        """The kernel resets the connections that wait, and no balancer tries those again.
+
+        So new ones are first kept out. Each asks again in a second, and is then refused.
+        """
+        code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *op) for op in _DROP_SYN))
+        program = struct.pack("HP", len(_DROP_SYN), ctypes.addressof(code))
+        with suppress(OSError):  # Some sandboxes have no filters.
+            self._sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+            time.sleep(HANDSHAKE_S)
+        self._accept()
         self._loop.remove_reader(self._sock.fileno())
         self._sock.close()
 
