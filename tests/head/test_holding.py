@@ -3,9 +3,20 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve.backends.answer import Options
 from ringserve.client.failover import PATIENCE_S
 from ringserve.head import holding
-from ringserve.protocol.sessions import CUT_S, HOLD_S, Cancel, Ended, Held, Resume, tokens_of
+from ringserve.protocol.sessions import (
+    CUT_S,
+    HOLD_S,
+    Cancel,
+    Ended,
+    Held,
+    Open,
+    Resume,
+    Share,
+    tokens_of,
+)
 from tests.head.ring import RING, Pipeline
 
 OTHER_GATEWAY, NEW_ID = 1, 10**6
@@ -207,3 +218,25 @@ def test_one_stream_is_handed_out_only_so_often():
     request, other = ring.stream(5), ring.stream(5)
     assert all(ring.resume(request).finish for _ in range(holding.MAX_RESUMES))
     assert ring.resume(request) == "not_held" and ring.resume(other).finish
+
+
+def test_a_resume_that_waits_for_a_seat_keeps_its_drain_open_and_its_turn_on_the_new_generation():
+    def message(session, request):
+        tokens, share = bytes(160), Share(sessions=1)
+        asked = RING, session, request.to_bytes(16, "little"), "t", tokens, Options(5000)
+        return Open(*asked, share=share, transcript=b"")
+
+    old, new = Ring(), Ring()
+    cut = old.stream(500)
+    old.head.closing.assigned(5, leaving=True, lingers=True)
+    old.head.cancel(Cancel(RING, cut.session))
+    other = new.ask(40, 5000, share=Share(sessions=1))
+    for second in range(2 * int(CUT_S)):
+        old.head.open(0, message(NEW_ID + second, cut.session), old.now, [new.head])
+        assert old.head.out.pop()[1].keeps_place
+        old.run(1)
+    new.head.cancel(Cancel(RING, other.session))
+    new.head.open(0, message(NEW_ID, 99), new.now, [old.head])
+    assert new.head.out.pop()[1].reason == "overloaded"
+    old.head.open(0, message(NEW_ID, cut.session), old.now, [new.head])
+    assert list(old.head.work.sessions) == [NEW_ID]

@@ -17,3 +17,7 @@ request would lose another stream. A resume could wait at the head for the tenan
 
 **Fixed later,** by holding the place [from the resume](../../decisions/a-cut-stream-keeps-its-place.md) and not from the cut. That test passes. The resume
 waits for the tenant's next free seat, for up to the gateway's longest silence, which is 180 s by default.
+
+A tester, a model, then showed two holes in a reload (`waiting-resume-is-lost-in-a-drain.py`). The drain ended under a resume that waited for its seat, and the new generation's
+head gave that seat to new requests. A drain now waits while a resume asks, and a head looks at what the ring's other heads owe:
+`test_a_resume_that_waits_for_a_seat_keeps_its_drain_open_and_its_turn_on_the_new_generation`.

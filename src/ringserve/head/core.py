@@ -134,7 +134,8 @@ class Head:
         """Whether an answer runs, has not reached its gateway, or may yet be resumed."""
         if (service := self._service) is None:
             return False
-        awaits_client = self.closing.lingers and not self.closing.closed and service.holding.was_cut
+        was_cut = service.holding.was_cut or service.cuts.any_asks
+        awaits_client = self.closing.lingers and not self.closing.closed and was_cut
         return not service.is_empty or service.holding.is_needed or awaits_client
 
     # Epochs
@@ -382,6 +383,11 @@ class Head:
         if self.closing.refuses(request):
             self.out.append((gateway, Ended(self.id, request.session, "draining", 1)))
             return
+        beside = list(beside)
+        if self._service:
+            others = (head._service.cuts for head in beside if head._service and head.serving)
+            owed = (cuts.is_owed_a_seat(request.tenant) for cuts in others)
+            self._service.cuts.is_owed_beside = any(owed)
         if self._service is None or not self.serving or self._handed_over:
             self.out.append((gateway, Ended(self.id, request.session, "lost")))
             return

@@ -19,6 +19,12 @@ class Cuts:
         """By request, soonest first."""
         self._asking: dict[str, dict[bytes, float]] = {}
         """By tenant and request, when each last found no seat."""
+        self.is_owed_beside = False
+        """Another head of this ring owes a seat to the tenant whose session is being judged."""
+
+    @property
+    def any_asks(self) -> bool:
+        return any(self._asking.values())
 
     def __contains__(self, request: bytes) -> bool:
         return request in self._until

@@ -76,7 +76,7 @@ class Service:
         self.work = work
         self.totals = totals
         self.holding = Holding()
-        self._cuts = Cuts()
+        self.cuts = Cuts()
         self._own_rows = OwnRows(work.cache)
         self.mirrors = Mirrors(work.cache)
         self.is_timed = False
@@ -129,10 +129,11 @@ class Service:
             self._pass_on(group, now)  # It may have no row to run.
 
     def _admits(self, session: Session, now: float) -> bool:
-        asked, cuts = session.request, self._cuts
+        asked, cuts = session.request, self.cuts
         is_back = self._is_back(asked) and not session.is_flex
         retry_after_s = self._admission.judge(session, self.limits, now)
-        if session.refusable and not session.is_flex and cuts.is_owed_a_seat(asked.tenant):
+        is_owed = cuts.is_owed_beside or cuts.is_owed_a_seat(asked.tenant)
+        if is_owed and session.refusable and not session.is_flex:
             retry_after_s = retry_after_s or 1
         if retry_after_s and not session.is_under_way:
             if is_back:
@@ -148,7 +149,7 @@ class Service:
         return request.transcript is not None and self.keeps_place(request.request)
 
     def keeps_place(self, request: bytes) -> bool:
-        return request in self._cuts and not self.holding.is_running(request)
+        return request in self.cuts and not self.holding.is_running(request)
 
     def _refuse(self, session: Session, retry_after_s: float) -> None:
         self.totals.refused += session.request.purpose == "client" and not session.is_flex
@@ -187,7 +188,7 @@ class Service:
             if isinstance(session, Session) and session.made:
                 self.work.room.forecast.learn(session, cut_short=False)
             if self.holding.has_begun(session_id):
-                self._cuts.add(session.request.request, self.served_s)
+                self.cuts.add(session.request.request, self.served_s)
             self._close(session)
             self.make_room()
 
@@ -263,7 +264,7 @@ class Service:
         self.served_s += served_s
         self.work.tick(self.limits, served_s, self.served_s, now)
         self._admission.tick(self.limits, served_s, now)
-        self._cuts.expire(self.served_s)
+        self.cuts.expire(self.served_s)
         self._followers.open_some(self.served_s)
         self.make_room()
         self._holds_too_much = is_over_memory(self._groups.values())
