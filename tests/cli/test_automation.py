@@ -54,9 +54,7 @@ def test_a_manifest_stands_in_for_the_weights(cluster, tmp_path):
     manifest.write_text("\ufeff" + cluster.run("plan", "manifest", plan).stdout)
     with_weights = cluster.json("check", plan)
     shutil.rmtree(plan.model)
-    for stage in with_weights["stages"]:  # A manifest tells nothing of memory.
-        del stage["weight_bytes"], stage["cache_bytes"], stage["overlap_bytes"]
-    assert cluster.json("check", plan, "--manifest", manifest) == with_weights | {"memory": {}}
+    assert cluster.json("check", plan, "--manifest", manifest) == with_weights
     for other, words in [
         (cluster.plan(EAST, model=tmp_path), "but " + str(manifest)),
         (cluster.plan(EAST, model=plan.model, stand_in={"load_s": 1}), "table has changed"),
