@@ -8,6 +8,7 @@ import gc
 import sys
 import types
 from contextlib import contextmanager
+from functools import partial
 from itertools import count
 from random import Random
 
@@ -64,10 +65,11 @@ def _bytes_of(array):
 
 
 @contextmanager
-def flips(random, apart):
+def flips(apart):
     flipped = []
 
     def flip(parts):
+        random = Random(sum(map(len, parts)))  # So other tests' imports change no draw.
         for part in parts if apart else random.sample(parts, min(1, len(parts))):
             count = min(len(part) // apart + 1, 100_000) if apart else 1
             draw = np.random.default_rng(random.getrandbits(32))
@@ -118,15 +120,17 @@ def play(stage, moment, strike):
 @pytest.mark.slow
 @pytest.mark.parametrize(("moment", "apart"), STRIKES)
 def test_a_flipped_bit_anywhere_in_a_stage_stops_it_or_changes_nothing(model, moment, apart):
-    found, random, noticed = [], Random(0), 0
-    right = play(stage := Stage(*model), moment, lambda: found.extend(memories(stage)))
+    # With more threads, a helper that wakes late would still be reading when the bits flip.
+    made = partial(Stage, *model, {"threads": 1} if model[1] == "llama" else {})
+    found, noticed = [], 0
+    right = play(stage := made(), moment, lambda: found.extend(memories(stage)))
     for index in range(len(found)):
-        stage = Stage(*model)
+        stage = made()
 
         def strike(stage=stage, index=index):
             flip(list(memories(stage))[index])
 
-        with flips(random, apart) as flip:
+        with flips(apart) as flip:
             try:
                 assert play(stage, moment, strike) == right, f"array {index} went unchecked"
             except (DamagedError, StepError, IndexError):

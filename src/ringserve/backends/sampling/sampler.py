@@ -235,10 +235,11 @@ class Sampler:
     def sample(self, table: Table, logits: Floats) -> list[Token]:
         """Return a token for each row. This overwrites the logits."""
         entries = map(_Row._make, table[list(_Row._fields)].tolist())
-        tokens = list(map(self._token, entries, logits))
-        self._constants.check()
-        CONSTANTS.check()
-        return tokens
+        try:
+            return list(map(self._token, entries, logits))
+        finally:  # Damage may also raise, and must not then pass for a request's fault.
+            self._constants.check()
+            CONSTANTS.check()
 
     def _token(self, row: _Row, logits: Floats) -> Token:
         # The head's probes hold no seat, so theirs may be that of a running session.

@@ -223,7 +223,7 @@ class StageCore:
     async def _advance(self, work: Work, started: float, slowdown: float) -> None:
         if work.tokens is not None:
             return  # Only its lease was lacking.
-        self._blocks.seals.computing[0] = 1 + work.step.batches[0][0]
+        self._blocks.seals.computing[0] = work.mark
         work.advance()
         self._blocks.seals.computing[0] = 0
         await self._io.wait_for_device(started, work.rows, slowdown)

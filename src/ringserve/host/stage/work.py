@@ -34,6 +34,8 @@ class Work:
         """`sums_bytes` says that the slice does not check the blocks that it is writing."""
         self.step = step
         self.rows = sum(count for _, count, _ in step.batches)
+        self.mark = 1 + step.batches[0][0] if step.batches else 0
+        """See `Seals.computing`."""
         self.held: object = None
         """What the back end keeps between two layers."""
         self.tokens: list[list[Token]] | None = None
