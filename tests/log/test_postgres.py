@@ -199,6 +199,23 @@ def test_the_ledger_reads_only_the_server_that_its_loader_writes(tmp_path):
         uvloop.run(play(main, Network(tmp_path, primary.url("postgres"))))
 
 
+def test_a_turn_on_a_former_primary_ends_once_another_loader_is_known_to_lead(tmp_path):
+    async def main(net):
+        net.start("a", "b", "c")
+        async with net.leader("one") as (first, writer):
+            await held_by(first, writer, "a", "b", "c")
+            with closing(Postgres(replica_of=primary)) as former:
+                former.execute("SELECT pg_promote()")
+                net.location = former.url("postgres")
+                async with net.loader("two") as second:
+                    with pytest.raises(DeposedError, match="another loader leads"):
+                        await lead(second)
+            await writer.append("journal", b"it goes on")
+
+    with closing(Postgres()) as primary:
+        uvloop.run(play(main, Network(tmp_path, primary.url("postgres"), ("one", "two"))))
+
+
 def test_the_ledger_gives_up_a_read_of_the_log_on_a_hung_server(tmp_path, postgres, monkeypatch):
     async def main():
         create(url := postgres.database(), CLUSTER_ID)

@@ -6,16 +6,19 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
+from ipaddress import ip_address
+from types import SimpleNamespace
 
 import pytest
+from cryptography.x509 import IPAddress
 
-from ringserve.log.etcd import start_rule, wal
+from ringserve.log.etcd import folders, start_rule, wal
 from ringserve.log.etcd.client import Credential
-from ringserve.log.etcd.member import start_cold
+from ringserve.log.etcd.member import defragment, start_cold
 from ringserve.proof.local import RINGSERVE, wait_for
 from ringserve.proof.processes import alive, send_signal
-from tests.log.etcd.members import ALL
+from tests.log.etcd.members import ALL, Members
 
 pytestmark = pytest.mark.slow
 NO_COMMIT_S = 6
@@ -130,6 +133,42 @@ def test_a_member_whose_disk_fills_returns_once_it_has_room(members):
     members.commit(3)
     os.unlink(filler)
     members.assert_whole()
+
+
+def test_a_store_at_its_quota_commits_again_after_a_restart(members):
+    members.kill(*ALL)
+    for member in ALL:
+        path = members.settings(member) / "etcd.env"
+        path.write_text(path.read_text().replace("4294967296", "4000000"))
+    members.start(*ALL)
+    members.commit()
+    wait_for(
+        lambda: (
+            not members.try_commit(bytes(100_000))
+            and members.ask(ALL, "maintenance/alarm", action="GET").get("alarms")
+        ),
+        "the quota",
+    )
+    members.kill(*ALL)
+    members.start(*ALL)
+
+    def commits_after_a_round():
+        for member in ALL:
+            credential = Credential(members.settings(member) / "member")
+            defragment(SimpleNamespace(credential=credential, host=members.hosts[member]))
+        return members.try_commit()
+
+    wait_for(commits_after_a_round, "a commit")
+    members.assert_whole()
+
+
+def test_a_peer_may_dial_from_an_address_that_its_certificate_lacks(tmp_path, monkeypatch):
+    """On loopback, every member dials from 127.0.0.1."""
+    monkeypatch.setattr(folders, "_names", lambda host: [IPAddress(ip_address(host))])
+    with closing(Members(tmp_path)) as members:
+        members.start(*ALL)
+        members.commit()
+        members.assert_whole()
 
 
 def test_two_members_that_can_commit_are_never_stopped_for_the_third(members, monkeypatch):

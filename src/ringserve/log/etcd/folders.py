@@ -133,6 +133,6 @@ def certify(stem: Path, name: str, host: str = "", issuer: Path | None = None) -
 def _names(host: str) -> list[x509.GeneralName]:
     if not (address := _address(host)):
         return [x509.DNSName(host)]
-    # etcd also checks where a peer dials from, which on loopback is always 127.0.0.1.
+    # Up to 0.14.0, etcd checked where a peer dials from, which on loopback is always 127.0.0.1.
     source = IPv4Address("127.0.0.1") if address.is_loopback else address
     return [x509.IPAddress(each) for each in dict.fromkeys([address, source])]

@@ -161,6 +161,13 @@ class Member:
         with suppress(FileNotFoundError):
             shutil.rmtree(self._data)
 
+    def _quota_bytes(self) -> int:
+        """Even the commit that trims a tail needs room, so a restart always leaves some."""
+        quota = int(self.settings["ETCD_QUOTA_BACKEND_BYTES"])
+        with suppress(FileNotFoundError):
+            return max(quota, (self._data / "member/snap/db").stat().st_size + quota // 8)
+        return quota
+
     def _start(self, new_store: str = "") -> None:
         settings = self.settings | {
             "ETCD_DATA_DIR": str(self._data),
@@ -168,6 +175,7 @@ class Member:
             "ETCD_INITIAL_CLUSTER_TOKEN": new_store,
             # A machine may dial from another of its addresses. The authority signs only members.
             "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+            "ETCD_QUOTA_BACKEND_BYTES": str(self._quota_bytes()),
             "PATH": os.environ.get("PATH", os.defpath),
         }
         self.watch(anew=True)
@@ -322,18 +330,19 @@ def _compare_with_others(member: Member) -> None:
     keep_reading(compare, COMPARE_S)
 
 
-def _defragment(member: Member) -> None:
+def defragment(member: Member) -> None:
     """Give free pages back. An etcd at its quota refuses even the leader that would compact it."""
     own = Client(member.credential, [member.host], folders.ETCD_PORT)
     with suppress(NoAnswerError), closing(own):
-        header = (status := own.ask("maintenance/status"))["header"]
-        alarm = {"memberID": header["member_id"], "alarm": "NOSPACE"}
-        is_full = alarm in own.ask("maintenance/alarm", action="GET").get("alarms", [])
-        if is_full:
+        status = own.ask("maintenance/status")
+        alarms = own.ask("maintenance/alarm", action="GET").get("alarms", [])
+        if full := [alarm for alarm in alarms if alarm.get("alarm") == "NOSPACE"]:
+            revision = status["header"]["revision"]
             with suppress(NoAnswerError):  # Another member may have done it.
-                own.ask("kv/compaction", DEFRAGMENT_S, revision=header["revision"], physical=True)
-        if is_full or int(status["dbSize"]) - int(status["dbSizeInUse"]) > MAX_FREE_BYTES:
+                own.ask("kv/compaction", revision=revision, physical=True)
+        if full or int(status["dbSize"]) - int(status["dbSizeInUse"]) > MAX_FREE_BYTES:
             own.ask("maintenance/defragment", DEFRAGMENT_S)
+        for alarm in full:  # A stopped member's alarm keeps it from starting warm.
             own.ask("maintenance/alarm", action="DEACTIVATE", **alarm)
 
 
@@ -344,5 +353,5 @@ def run(folder: Path, state_dir: Path) -> NoReturn:
     _follow_authorities(member, folder)
     keep_reading(lambda: member.worker.submit(member.watch).result(), POLL_S)
     _compare_with_others(member)
-    keep_reading(partial(_defragment, member), DEFRAGMENT_S)
+    keep_reading(partial(defragment, member), DEFRAGMENT_S)
     _serve(member, Credential(folder / "member", server=True))
