@@ -7,7 +7,7 @@ with an empty disk crashed on the holders' log.
 
 **Cause.** A scan of the index that ended early passed for the end of the journal. Only gaps between two journal records were checked.
 
-**Fix.** `Copy.page` checks every stream against each record's `lasts`, and a page that claims to be the last against the log's last record. See [damage](../../decisions/verified-reads.md).
+**Fix.** `Copy.page` checks every stream against each record's `lasts`, and a page that claims to be the last against the log's last record. See [verified reads](../../decisions/verified-reads.md).
 
 **Tests.** `test_a_damaged_log_reads_as_before_or_as_empty_or_is_refused`.
 
