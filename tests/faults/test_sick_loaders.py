@@ -2,6 +2,7 @@
 
 import json
 import sqlite3
+import sys
 from contextlib import closing
 
 import pytest
@@ -98,3 +99,21 @@ def test_unload_needs_no_postgresql_and_a_later_leader_has_it(cluster, start):
             cluster.restart(node)
         wait_for(lambda: "a recall" in cluster.run("history", check=False).stdout, "the unload")
         assert cluster.stages() == []
+
+
+NEVER_CATCHES_UP = """
+from ringserve.loader import shell
+from ringserve.log import start
+shell.SLOW_START_S = 1
+start.Start._catch_up = lambda *_: False
+import ringserve.__main__
+"""
+
+
+def test_unload_does_not_wait_until_a_long_log_is_copied(cluster, start):
+    start(cluster.plan(ONE, stand_in=BRISK))
+    argv = (loader := cluster.node("loader")).argv
+    loader.argv = [sys.executable, "-c", NEVER_CATCHES_UP, *argv[argv.index("loader") :]]
+    cluster.restart(loader)
+    wait_for(lambda: "store_down" in cluster.run("status", "--json", check=False).stdout, "status")
+    assert cluster.json("unload", 1)["has_copy"] is False and cluster.stages() == []

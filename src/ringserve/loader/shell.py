@@ -74,6 +74,8 @@ POLL_S = 0.2
 REREAD_S = 0.5
 HOLDERS_S = 2.0
 """A loader that has awaited copy holders for this long begins to serve `status` and `unload`."""
+SLOW_START_S = 10.0
+"""A start that awaits nobody and takes this long counts as an outage."""
 ASK_LOADERS_S = 2.0
 KEPT_FOR_UNLOADS_BYTES = 2 << 20
 LOAD_FACTOR = 10
@@ -445,11 +447,14 @@ class LoaderNode:
     def _is_down(self) -> bool:
         if self._store.awaited():
             self._outage.went_well(clock.now())
+        elif clock.now() >= self._starting_since + SLOW_START_S:
+            self._outage.failed(clock.now(), "the loader is copying the log from its holders")
         self._store.is_down = self._outage.is_on(clock.now())
         return self._store.is_down
 
     async def _goes_first(self) -> bool:
-        return goes_first(self._identity.name, await self._ask_loaders())
+        has_turn = clock.now() >= self._starting_since + SLOW_START_S
+        return has_turn or goes_first(self._identity.name, await self._ask_loaders())
 
     async def _until_needed(self) -> None:
         while True:

@@ -144,7 +144,7 @@ def test_a_store_at_its_quota_commits_again_after_a_restart(members):
     members.commit()
     wait_for(
         lambda: (
-            not members.try_commit(bytes(100_000))
+            not all(members.try_commit(bytes(100_000)) for _ in range(50))
             and members.ask(ALL, "maintenance/alarm", action="GET").get("alarms")
         ),
         "the quota",
