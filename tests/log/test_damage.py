@@ -6,7 +6,7 @@
 import shutil
 import sqlite3
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from random import Random
 
@@ -20,6 +20,8 @@ from ringserve.log.disk import Extent
 from ringserve.log.errors import DamagedError, StoreError
 from ringserve.log.records import STREAMS, Record
 from ringserve.system.errors import RingserveError
+from ringserve.system.sql_cache import CacheFile
+from ringserve.system.sql_sums import sums_of
 
 CLUSTER_ID = "0123456789abcdef"
 SECTOR, PAGE = 512, 4096
@@ -140,6 +142,15 @@ def test_a_second_damaged_file_does_not_replace_the_first(tmp_path):
     assert (tmp_path / "log.damaged").read_bytes().startswith(b"first")
 
 
+def test_a_copy_is_not_blamed_for_another_s_damage(tmp_path):
+    sound_log(tmp_path / "own")
+    put(tmp_path / "backup", "log.sqlite", b"junk" * 1000)
+    own, backup = (Copy(tmp_path / name, CLUSTER_ID) for name in ("own", "backup"))
+    with pytest.raises(DamagedError), own.transaction():
+        backup.outline()
+    assert backup.damage and not own.damage
+
+
 def key_records(count):
     chance, records = Random(0), [Record()]
     keys = [Key(chance.randbytes(16), b"", 1 + n, 0) for n in range(count)]
@@ -157,20 +168,65 @@ def check_tables(folder, seeds, *, is_open):
             table.apply(records)
             table.save() if is_open else table.close()
             files = [each for each in folder.glob(f"keys/{FILE_NAME}*") if each.stat().st_size]
-            path = Random(seed).choices(sorted(files), [4, 1][: len(files)])[0]
+            path = Random(seed).choices(sorted(files), [4, 1, 1][: len(files)])[0]
             path.write_bytes(harmed(path.read_bytes().ljust(PAGE, b"\0"), seed))
             if is_open:
                 with table._file.transaction():
                     table._file.execute("PRAGMA shrink_memory")
-            for _ in range(2):
-                try:
-                    table.apply(records)
-                    assert table.look_up(keys) == keys, seed
-                    break
-                except StoreError:
-                    continue
-            else:
-                pytest.fail(f"seed {seed}: the table is never built again")
+            assert catches_up(table, records, keys) == keys, seed
+
+
+def catches_up(table, records, keys):
+    with suppress(StoreError):
+        table.apply(records)
+        return table.look_up(keys)
+    table.apply(records)
+    return table.look_up(keys)
+
+
+def test_a_lost_write_loses_no_key(tmp_path):
+    records, keys = key_records(400)
+    versions, path = [], tmp_path / FILE_NAME
+    for upto in -1, None:
+        with closing(KeyTable(tmp_path)) as table:
+            table.apply(records[:upto])
+        versions.append(path.read_bytes())
+    (earlier, later), sums = versions, sums_of(path).read_bytes()
+    for at in range(0, len(earlier), PAGE):
+        path.write_bytes(later[:at] + earlier[at : at + PAGE] + later[at + PAGE :])
+        sums_of(path).write_bytes(sums)
+        with closing(KeyTable(tmp_path)) as table:
+            assert catches_up(table, records, keys) == keys, at
+
+
+def test_a_page_that_was_never_written_is_no_damage(tmp_path):
+    """With a small cache, SQLite reads pages that the same transaction has taken and freed."""
+    chance = Random(0)
+    for number in range(60):
+        with closing(CacheFile(tmp_path, f"c{number}")) as file, file.transaction():
+            file.execute("PRAGMA cache_size = 10; CREATE TABLE t (k INTEGER PRIMARY KEY, v)")
+            rows = {}
+            for key in chance.choices(range(20), k=60):
+                rows[key] = bytes(chance.choice([50, 900, 20_000]))
+                file.execute("REPLACE INTO t VALUES (?, ?)", (key, rows[key]))
+                if chance.random() < 0.1:
+                    file.execute("DELETE FROM t")
+                    rows = {}
+            assert dict(file.execute("SELECT * FROM t")) == rows
+
+
+def test_a_cache_is_rolled_back_and_not_rebuilt_after_a_crash_in_mid_commit(tmp_path):
+    (live := tmp_path / "live").mkdir()
+    with closing(CacheFile(live, "c")) as file:
+        with file.transaction():
+            file.execute("CREATE TABLE t (n, filler)")
+            file.execute_many("INSERT INTO t VALUES (1, ?)", [(bytes(1000),)] * 100)
+        with file.transaction():
+            file.execute("UPDATE t SET n = 2, filler = zeroblob(3000)")
+            file._connection.cache_flush()
+            shutil.copytree(live, tmp_path / "crashed")
+    with closing(CacheFile(tmp_path / "crashed", "c")) as file, file.transaction():
+        assert file.execute("SELECT SUM(n) FROM t") == [(100,)]
 
 
 @pytest.mark.parametrize("is_open", [False, True])

@@ -6,8 +6,8 @@ A model found it, as tester of 0.14.0.
 
 **Cause.** Only totals had a stamp. Details, indexes and missing rows had no check.
 
-**Fix.** The file has SQLite's page checksums, as the table of keys does. See [verified reads](../../decisions/verified-reads.md).
+**Fix.** The file has a checksum for each page, as the table of keys does. See [verified reads](../../decisions/verified-reads.md).
 
 **Tests.** `test_a_loader_mends_each_of_its_damaged_files_and_answers_as_before`.
 
-**Cost.** A booking syncs three times, where it synced once. The cache is built again once after an upgrade.
+**Cost.** A booking syncs four times, where it synced once. The cache is built again once after an upgrade.

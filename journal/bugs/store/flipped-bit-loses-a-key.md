@@ -6,7 +6,7 @@ A model found it, as tester of 0.14.0.
 
 **Cause.** The table believed "no such row", and had no checksums.
 
-**Fix.** The file has SQLite's page checksums, and is built again from the log if one fails. See [verified reads](../../decisions/verified-reads.md).
+**Fix.** The file has a checksum for each page, and is built again from the log if one fails. See [verified reads](../../decisions/verified-reads.md).
 
 **Tests.** `test_a_damaged_table_of_keys_is_built_again_and_loses_no_key`, on closed and open files.
 

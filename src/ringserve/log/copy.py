@@ -53,6 +53,10 @@ SHORTEST_ID = 8
 """Clusters' ids are random, so two of this length differ in more than one character."""
 
 
+class _DamagedCopyError(DamagedError):
+    """It names its copy, so a transaction of another copy that it passes through is not blamed."""
+
+
 class Copy:
     def __init__(
         self,
@@ -85,7 +89,7 @@ class Copy:
     @contextmanager
     def transaction(self, writing_bytes: int | None = None) -> Iterator[None]:
         if self.damage:
-            raise DamagedError(self.damage)
+            raise _DamagedCopyError(self.damage)
         database = self.database
         self._is_writing = writing_bytes is not None
         self._is_absent = not (self._is_writing or database.is_open or database.exists())
@@ -101,11 +105,11 @@ class Copy:
             raise StoreError(str(error)) from error
         except (StoreError, UnicodeDecodeError) as error:  # SQLite's errors quote damaged names.
             self._inner_bytes = 0
-            if not self._is_damage(error):
+            if isinstance(error, _DamagedCopyError) or not self._is_damage(error):
                 raise
             why = f"the log in {self._where} is damaged: {error}"
             self.damage = "" if self._read_only else why
-            raise DamagedError(why) from error
+            raise _DamagedCopyError(why) from error
         except OSError as error:
             raise StoreError(f"{self._where}: {error.strerror}") from error
 

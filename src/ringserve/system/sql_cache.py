@@ -1,35 +1,27 @@
 """A SQLite file that is only a cache of the log. A read gives verified pages or `DamagedError`.
 
-A row's checksum cannot show that a row is missing, so each page has SQLite's own checksum. Those
-do not cover a write-ahead log, so the file has a rollback journal instead. Plain SQLite reads such
-a file, but its writes spoil the checksums. So the log itself, which every release writes, has none.
+A row's checksum cannot show that a row is missing, so each page has one: see `sql_sums`. Plain
+SQLite reads such a file, but its writes count as damage. So the log, which every release writes,
+has no such checksums.
 """
 
-import functools
 from collections.abc import Iterable, Sequence
-from contextlib import closing
 from pathlib import Path
 from typing import Any
 
 import apsw
-import apsw.sqlite_extra
 
+from ringserve.system import sql_sums
 from ringserve.system.errors import DamagedError, StoreError
 from ringserve.system.sql import MAX_IDLE_WAL_BYTES, Database
 
-CHECKSUM_BYTES = 8
 SETUP = f"""
+    PRAGMA page_size = {sql_sums.PAGE_BYTES};
     PRAGMA journal_mode = PERSIST;
     PRAGMA journal_size_limit = {MAX_IDLE_WAL_BYTES};
     PRAGMA synchronous = FULL;
     PRAGMA cache_size = -65536;
 """
-
-
-@functools.cache
-def _load_checksums() -> None:
-    with closing(apsw.Connection(":memory:")) as connection:
-        apsw.sqlite_extra.load(connection, "cksumvfs")
 
 
 class CacheFile(Database):
@@ -60,6 +52,7 @@ class CacheFile(Database):
     def delete(self) -> None:
         """The next transaction makes an empty file."""
         self.begin_again()
+        self._was_open = False
         try:
             for path in self._paths():
                 path.unlink(missing_ok=True)
@@ -68,7 +61,7 @@ class CacheFile(Database):
 
     def _paths(self) -> Iterable[Path]:
         """Releases up to 0.14.0 kept a write-ahead log."""
-        return (Path(f"{self.path}{end}") for end in ("", "-journal", "-wal", "-shm"))
+        return (Path(f"{self.path}{end}") for end in ("", "-sums", "-journal", "-wal", "-shm"))
 
     def _begin(self) -> None:
         if not self._connection.in_transaction:
@@ -79,38 +72,22 @@ class CacheFile(Database):
             super()._commit()
 
     def _is_damage(self, error: BaseException) -> bool:
-        if isinstance(error, apsw.IOError):
-            return getattr(error, "extendedresult", 0) == apsw.SQLITE_IOERR_DATA
         return isinstance(error, apsw.CorruptError | apsw.NotADBError)
 
     def _open_file(self, path: Path) -> Any:
-        _load_checksums()
         self._take_lock(path)
-        is_first, self._was_open = not self._was_open, True
-        try:
-            return self._connect(path)
-        except DamagedError:  # An earlier release's file has misled nobody, so it is just replaced.
-            if not is_first:
-                raise
-        for each in self._paths():
-            each.unlink(missing_ok=True)
-        return self._connect(path)
-
-    def _connect(self, path: Path) -> apsw.Connection:
-        if not path.exists():
+        has_sums = sql_sums.sums_of(path).exists() and not Path(f"{path}-wal").exists()
+        if not (path.exists() and has_sums):
+            if self._was_open:
+                raise DamagedError(f"{path} or its checksums were deleted")
+            for each in self._paths():  # What an earlier release has left has misled nobody.
+                each.unlink(missing_ok=True)
             path.touch(0o600)  # SQLite would let everyone read it.
-        connection = apsw.Connection(str(path.absolute()), vfs="cksmvfs")
+        connection = sql_sums.connect(path)
         try:
-            connection.reserve_bytes("main", CHECKSUM_BYTES)
-            if not path.stat().st_size:
-                connection.pragma("user_version", 1)  # This writes the first page.
-            connection.pragma("schema_version")  # This reads it.
-            is_checked = connection.pragma("checksum_verification") == "1"
-            if not is_checked or connection.pragma("journal_mode") == "wal":
-                raise DamagedError(f"{path} has no checksums")
             connection.execute(SETUP).fetchall()
         except BaseException:
             connection.close(True)
             raise
-        self._files = {path: path.stat().st_ino}
+        self._files, self._was_open = {path: path.stat().st_ino}, True
         return connection

@@ -1,0 +1,39 @@
+# A read gives verified data or one error
+
+Testers flipped single bits in a loader's files, and lost a load, a key and part of a bill. Each time, damage had passed for "no such row".
+So a read now gives verified data or `DamagedError`, and the file's owner makes it again from a verified copy.
+
+## The log
+
+Every release must be able to write the log, so its format could not change. It already held its proof: each record names the last record of each stream before it.
+`Copy.page` checks those links, and proves a stream's end by the log's last record. A holder cannot read its records, so it compares its table with its index,
+and the loader checks the links of whatever it fetches.
+
+Each of 4,000 copies got one flipped bit, zeroed sector or truncation, half of them aimed at headers, and was read in 11 ways. 16,789 reads were refused, and none was wrong.
+
+## The two caches
+
+| Option | Result |
+|---|---|
+| Checksums of rows | They cannot show a missing row |
+| `PRAGMA integrity_check` | A reviewer found that it passed 698 of 746 tables that answered wrongly |
+| SQLite's `cksumvfs`, with a write-ahead log | It does not cover that log. A byte that was changed there was read back, and then got a valid checksum at the checkpoint |
+| `cksumvfs`, with a rollback journal | It passed 8,000 damaged tables, and was the first fix. A tester then put one page's earlier version back, and a key got a second answer |
+| A count and an XOR of the keys | Not built. It needs a scan of the whole table before the first answer, and another design for the ledger |
+| **Checksums in a second file, with a rollback journal** | It passed 2,000 damaged tables, and every lost write. It is 80 lines on APSW, and needs no scan |
+
+The second file needs no recovery of its own, since SQLite rolls a crash back through the same layer.
+A wrong guess was that SQLite reads only pages that it has written. With a cache of ten pages, 12 of 60 random workloads raised a false alarm, on pages that one
+transaction had taken and freed. So a blank page with no checksum is sound.
+
+A rollback journal syncs four times for each commit. So the table of keys keeps one transaction open, and commits every 10 s or 8,192 keys. The log has the rest.
+
+A crash in mid-commit together with damage to the journal can still leave a wrong file with valid checksums. That takes two faults within one commit.
+
+## On real processes
+
+A sweep damaged one file at a time, of a running, killed or stopped node, and compared a final export, old keys and `history` each time.
+On the default store, all 25 rounds answered as before with no operator. Three copies were set aside, and caches were rebuilt eight times.
+
+A log of 2 GiB was run once, on four busy cores. A restart took 0.04 s, a whole check 12 s without its pauses, and copying it to an empty loader 104 s.
+That showed that `unload` waited for the copy, so a start of over 10 s now counts as an [outage](giving-way.md).
