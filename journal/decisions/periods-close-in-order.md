@@ -32,7 +32,7 @@ The price is availability. With a host lost, no export is complete until the hos
 - **Twelve ledgers that 0.14.0 wrote** gave 1,519 final exports byte for byte, before and after every request was resent. They had about 50 requests each with more
   cached tokens than prompt, and tokens that had moved between tiers. One is in the tests.
 
-Booking took 30 to 33 µs a request, against 30 to 32 µs in 0.14.0, in three alternating runs on busy cores.
+Booking took 30 to 41 µs a request, against 26 to 38 µs in 0.14.0, in six alternating runs on busy cores.
 
 ## The checkers' excuses
 
