@@ -32,7 +32,8 @@ SHELLS = {
     "host/memory": "tally",
     "host/mirror": "image sender shell",
     "host/stage": "arena flags loading process",
-    "log": "checking copy holder lone messages postgres reader reserve restore store writer",
+    "log": "checking copy holder lone messages postgres reader reserve restore second_look "
+    "store writer",
     "log/etcd": "agreement client folders follower member peers requests store wal",
     "idempotency": "follower service table",
     "loader": "ledger_view probe shell",

@@ -3,18 +3,21 @@
 `python -m tests.log.test_damage FOLDER FIRST COUNT` runs more seeds.
 """
 
+import errno
 import shutil
 import sqlite3
 import sys
 from contextlib import closing, suppress
 from pathlib import Path
 from random import Random
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
 from ringserve.idempotency.rules import Batch, Key
 from ringserve.idempotency.table import FILE_NAME, KeyTable
+from ringserve.log import second_look
 from ringserve.log.copy import Copy
 from ringserve.log.disk import Extent
 from ringserve.log.errors import DamagedError, StoreError
@@ -149,6 +152,24 @@ def test_a_copy_is_not_blamed_for_another_s_damage(tmp_path):
     with pytest.raises(DamagedError), own.transaction():
         backup.outline()
     assert backup.damage and not own.damage
+
+
+def test_a_failed_read_is_damage_only_if_it_lasts(tmp_path, monkeypatch):
+    """SQLite reports EIO as it does a malformed page."""
+
+    def read_fails():
+        error = sqlite3.DatabaseError("database disk image is malformed")
+        error.sqlite_errorname = "SQLITE_CORRUPT"
+        with pytest.raises(StoreError) as raised, copy.transaction():
+            raise error
+        return isinstance(raised.value, DamagedError), bool(copy.damage)
+
+    sound_log(folder := tmp_path / "log")
+    with closing(Copy(folder, CLUSTER_ID)) as copy:
+        assert read_fails() == (False, False) and copy.outline().last
+        monkeypatch.setattr(Path, "open", Mock(side_effect=OSError(errno.EIO, "a bad sector")))
+        monkeypatch.setattr(second_look, "clock", Mock(now=iter([0, 59, 60]).__next__))
+        assert [read_fails() for _ in range(3)] == [(False, False)] * 2 + [(True, True)]
 
 
 def key_records(count):

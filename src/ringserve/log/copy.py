@@ -9,7 +9,7 @@ import os
 import shutil
 import sqlite3
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -30,6 +30,7 @@ from ringserve.log.records import (
     capped,
     omitted,
 )
+from ringserve.log.second_look import SecondLook
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import Database, FileGoneError, code_of
 
@@ -83,6 +84,7 @@ class Copy:
         """The disk's free room and the reserve, as `room` last found them."""
         self.damage = ""
         """Why it must be set aside, if it must."""
+        self._second_look = SecondLook()
         self._table = 0
         """PostgreSQL's number for the table that was last read. Another loader may replace that."""
 
@@ -105,7 +107,11 @@ class Copy:
             raise StoreError(str(error)) from error
         except (StoreError, UnicodeDecodeError) as error:  # SQLite's errors quote damaged names.
             self._inner_bytes = 0
-            if isinstance(error, _DamagedCopyError) or not self._is_damage(error):
+            if isinstance(error, _DamagedCopyError):
+                raise
+            if not self._is_damage(error):
+                if isinstance(error, DamagedError):
+                    raise StoreError(f"a read of {self._where} has failed") from error
                 raise
             why = f"the log in {self._where} is damaged: {error}"
             self.damage = "" if self._read_only else why
@@ -114,6 +120,10 @@ class Copy:
             raise StoreError(f"{self._where}: {error.strerror}") from error
 
     def _is_damage(self, error: Exception) -> bool:
+        if code_of(error.__cause__) == "SQLITE_CORRUPT":
+            with suppress(OSError):
+                return bool(paths := self._paths()) and self._second_look.confirms(paths)
+            return False
         if isinstance(error, DamagedError | UnicodeDecodeError):
             return True
         if not isinstance(cause := error.__cause__, sqlite3.DatabaseError):
