@@ -73,11 +73,15 @@ def test_only_flex_work_that_nothing_ties_starts_again_on_new_weights(options, t
     assert bool(rig.sent[Cancel]) == bool(rig.released) == moves and not client.error
 
 
-def test_an_answer_gives_up_its_tokens_for_new_weights_only_once():
+@pytest.mark.parametrize("has_a_token", [True, False])
+def test_flex_work_gives_up_what_has_run_for_new_weights_only_once(has_a_token):
     rig = Rig(load(1, a=SERVING))
     rig.ask(stream=False, **FLEX)
     for old, new in (1, 2), (2, 3):
-        rig.give(rig.opens[-1], 0)
+        opened = rig.opens[-1]
+        rig.hear(Progress(opened.ring, [opened.session], [opened.session], {opened.session: 1}))
+        if has_a_token:
+            rig.give(opened, 0)
         rig.assign(load(old, a=RingState.DRAINING), load(new, a=SERVING))
         rig.wait(1)
     assert [each.ring.generation for each in rig.opens] == [1, 2]

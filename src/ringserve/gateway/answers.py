@@ -326,7 +326,7 @@ class Answers:
                 elif not request.is_flex:  # That has until the longest silence, begun or not.
                     self._roster.fail(request, error)
             elif request.is_flex and _leaves_drain(now, request, self._router):
-                request.has_restarted |= bool(request.made)
+                request.has_restarted |= request.has_started
                 if request.must_bind:  # Another gateway may have bound its key meanwhile.
                     request.key_state = KeyState.UNKNOWN
                 self._start_over(now, request)
@@ -407,8 +407,10 @@ def _leaves_drain(now: float, request: Request, router: Router) -> bool:
         return True
     if not ring.leaving:
         return False
-    if request.arrival.key:  # But a queue of them must keep no model down, and no drain open long.
-        is_early = now < ring.draining_since + KEYED_STAY_S
+    # But a queue of them must keep no model down, and no drain open long.
+    if request.arrival.key or request.has_restarted:
+        # A long prompt that started again at every load might never be read to its end.
+        is_early = request.has_restarted or now < ring.draining_since + KEYED_STAY_S
         may_stay = is_early and generation.ending and router.can_answer(generation.model)
         return not (request.made or may_stay)
-    return not request.made or (ring.generation.ending and not request.has_restarted)
+    return not request.made or generation.ending

@@ -206,7 +206,7 @@ class Request:
     """Its session has given a token, and its ring has not broken since."""
     broken_at: float = -math.inf
     has_restarted: bool = False
-    """It is flex work, and has given up its tokens for newer weights. It does so only once."""
+    """It is flex work, and has given up rows or tokens for newer weights. It does so only once."""
 
     def __post_init__(self) -> None:
         self.id = request_id(self.nonce, self.input_hash, self.born or 0)
