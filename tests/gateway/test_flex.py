@@ -1,5 +1,7 @@
 """Flex requests wait where others are refused, and leave a draining ring if they may."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -161,3 +163,32 @@ def test_a_queue_of_keyed_flex_work_keeps_no_drain_open_for_long():
         rig.hear(Progress(first.ring, [first.session], [first.session]))
         rig.wait(1)
     assert [each.ring.generation for each in rig.opens] == [1, 2] and not client.error
+
+
+@pytest.mark.parametrize("rate", [None, 1])
+def test_a_queue_compares_the_rings_once_a_tick_and_holds_up_no_other_line(monkeypatch, rate):
+    rig, grant = Rig(), Grant(tokens_per_minute=rate)
+    rig.assign(load(1, a=SERVING), load(2, name="n", b=SERVING), models=("m", "n"))
+    rig.core.roster.rates.count("t", grant, 1000)
+    rig.report(1, "a", flex_waiting=LIMITS.sessions)
+    rig.report(2, "b", flex_waiting=LIMITS.sessions)
+    queue = [rig.ask(grant=grant, **FLEX) for _ in range(50)]
+    rig.ask(tenant="another", model="m" if rate else "n", **FLEX)
+    monkeypatch.setattr(rig.core.router, "choose", choose := Mock(wraps=rig.core.router.choose))
+    rig.wait(200)
+    assert choose.call_count <= 2 * 4 * 200 and not any(each.error for each in queue)
+    rig.report(*((1, "a") if rate else (2, "b")))
+    rig.wait(0.25)
+    assert [each.tenant for each in rig.opens] == ["another"]
+
+
+def test_a_long_queue_starts_over_several_ticks_and_in_order(monkeypatch):
+    monkeypatch.setattr("ringserve.gateway.placing.FLEX_BURST", 4)
+    rig = Rig(load(1, a=SERVING))
+    rig.report(1, "a", flex_waiting=LIMITS.sessions)
+    for number in range(10):
+        rig.ask(tenant=str(number), **FLEX)
+    rig.report(1, "a")
+    for count in (4, 8, 10):
+        rig.wait(0.25)
+        assert [each.tenant for each in rig.opens] == [*map(str, range(count))]

@@ -1,6 +1,5 @@
 """A key's models, canaries and rate."""
 
-from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import httpx
@@ -171,15 +170,6 @@ def test_a_tenant_s_flex_queue_leaves_some_of_its_rate_to_its_other_requests():
         rig.wait(20)
         assert not rig.ask(grant=SLOW).error
     assert 0 < sum(each.flex for each in rig.opens) < 50
-
-
-def test_work_that_awaits_its_rate_compares_no_rings_at_a_tick(monkeypatch):
-    rig = Rig(load(1, a=SERVING))
-    rig.core.roster.rates.count("t", SLOW, 2000)
-    client = rig.ask(grant=SLOW, service_tier="flex")
-    monkeypatch.setattr(rig.core.router, "choose", choose := Mock())
-    rig.wait(300)
-    assert not (choose.called or client.error)
 
 
 def test_gateways_share_a_rate_and_list_only_a_key_s_models(cluster):

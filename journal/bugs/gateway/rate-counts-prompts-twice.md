@@ -11,7 +11,7 @@ While a tenant's flex queue waited for its rate, all of its ordinary requests go
 it was free, and compared all rings for each request at each tick.
 
 **Fix.** Only completion tokens count. A resume counts no prompt if its event id has the tag of a ring, which no client can forge. That
-covers a stream that no head held, too. A tenant's flex work waits while it is half a minute ahead, unless all its work is flex, and meanwhile looks only at its rate.
+covers a stream that no head held, too. A tenant's flex work waits while it is half a minute ahead, unless all its work is flex. [The table of sizes](../../decisions/sizes.md) has the queue's cost.
 
 **Tests.** In `tests/gateway/test_grants.py`, from `test_scores_count_only_as_the_prompt_that_they_score` on. Both scripts pass.
 

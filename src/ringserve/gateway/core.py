@@ -300,7 +300,7 @@ class Gateway:
             self.out.append(ToHead(view.head, Wrote(view.id, (answer,), at_once=True)))
         self._admit_early(now)
         self.answers.recounted(now)
-        self.placer.place_waiting(now, is_tick=True)
+        self.placer.place_waiting(now)
         if now - self._swept_at >= SWEEP_S:
             self._swept_at = now
             self._sweep(now)

@@ -8,6 +8,7 @@
 """
 
 import math
+from collections.abc import Hashable
 from random import Random
 
 from ringserve.gateway.allowances import held_elsewhere
@@ -36,6 +37,8 @@ INLINE_SIZE = 16_384
 """A prompt of more characters is tokenized away from the streams."""
 INLINE_BURST = 8 * INLINE_SIZE
 """So is all beyond this many characters, when a ring comes up for many requests at once."""
+FLEX_BURST = 512
+"""So many waiting flex requests start in one turn, and the others at the next ticks."""
 MESSAGE_SIZE = 64
 """A chat template makes each message cost about as much as this many characters more."""
 
@@ -88,16 +91,24 @@ class Placer:
         is_known = model in self._rings.names or self._rings.of(model)
         return forbidden_model() if is_known and not grant.allows(model) else None
 
-    def place_waiting(self, now: float, *, is_tick: bool = False) -> None:
-        """At a tick the rings are as they were, so work that awaits its rate skips them."""
+    def place_waiting(self, now: float) -> None:
+        """Once a flex request has found no room, those behind it in its line compare no rings."""
+        full: set[Hashable] = set()
+        starts = 0
         self._inline_left = INLINE_BURST
         self._releases.recount()
         # Streams that have begun go first, and of those the ones that are cheapest to replay.
         for request in sorted(self.roster.waiting.values(), key=lambda r: (not r.made, r.rows)):
-            if is_tick and self._awaits_rate(now, request):
-                request.await_room(now)
-            else:
-                self._retry(now, request)
+            line = self._line_of(now, request)
+            if line and (line in full or starts >= FLEX_BURST):
+                if request.await_room(now) is not request.state:
+                    self.roster.move(request, State.NEEDS_ROOM)
+                continue
+            self._retry(now, request)
+            starts += bool(line) and request.state in (State.RUNNING, State.NEEDS_LINK)
+            is_shunning = any(until > now for until in request.avoid.values())
+            if request.state is State.NEEDS_ROOM and not is_shunning:
+                full.add(line)
         self._inline_left = math.inf
         self._backlog.recount(self.roster.waiting.values())
 
@@ -153,9 +164,18 @@ class Placer:
         ring = holder(self._rings, request) or self._router.choose(now, request)
         return None if ring and request.ring and ring.may_share_the_pause_of(request.ring) else ring
 
-    def _awaits_rate(self, now: float, request: Request) -> bool:
-        has_waited = request.is_flex and request.state is State.NEEDS_ROOM
-        return has_waited and not self.check_rights(request) and self._rate_wait_s(now, request) > 0
+    def _line_of(self, now: float, request: Request) -> Hashable:
+        """Flex requests in one line await the same thing. None for any other request."""
+        is_plain = request.is_flex and not (request.ring or request.begun or request.kept_on)
+        may_wait = request.state in (State.NEEDS_RING, State.NEEDS_ROOM)
+        if not (is_plain and may_wait) or request.key_state is KeyState.UNKNOWN:
+            return None
+        if self.check_rights(request) or request.arrived_at >= self._rings.lease_until:
+            return None
+        model, canaries = self._router.model_of(request), self._router.canaries
+        canary = request.fixed is None and canaries.of(model)
+        side = bool(canary and canaries.takes(canary, request))
+        return model, request.fixed, side, self._rate_wait_s(now, request) > 0
 
     def _retry(self, now: float, request: Request) -> None:
         if not self._stays(request) and request.state not in AWAITS_REPLY:
