@@ -34,7 +34,9 @@ def stream():
     body = {"prompt": "hi", "max_tokens": 8000, "ignore_eos": True, "stream": True}
     with suppress(httpx.HTTPError):
         while True:
-            with httpx.stream("POST", f"{url}/v1/completions", json=body, headers={"x-api-key": "a"}, timeout=60) as answer:
+            with httpx.stream(
+                "POST", f"{url}/v1/completions", json=body, headers={"x-api-key": "a"}, timeout=60
+            ) as answer:
                 last = time.monotonic()
                 for _ in answer.iter_raw():
                     gaps.append(-last + (last := time.monotonic()))
@@ -82,6 +84,10 @@ def pieces_of_bodies(count, senders=8):
     return statuses
 
 
+def senders_of_pieces(count):
+    return pieces_of_bodies(20_000, count)
+
+
 def scrapes(count):
     with ExitStack() as stack:
         socks = [stack.enter_context(connect()) for _ in range(count)]
@@ -91,7 +97,9 @@ def scrapes(count):
 
 
 def metadata(count):
-    body = json.dumps({"input": "hi", "max_output_tokens": 16, "metadata": dict.fromkeys(range(count), "")})
+    body = json.dumps(
+        {"input": "hi", "max_output_tokens": 16, "metadata": dict.fromkeys(range(count), "")}
+    )
     return client.post(f"{url}/v1/responses", content=body, headers={"x-api-key": "b"}).status_code
 
 
@@ -99,6 +107,7 @@ SCENES = {
     revocation: (3000, 30_000),
     connections: (1800, 18_000),
     pieces_of_bodies: (100_000, 1_000_000),
+    senders_of_pieces: (30, 300),
     scrapes: (100, 1000),
     metadata: (25_000, 250_000),
 }

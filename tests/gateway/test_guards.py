@@ -156,3 +156,25 @@ def test_a_state_folder_that_is_open_to_all_gets_no_file_that_is(cluster):
     with cluster.paused(agent):
         modes = {path: path.stat().st_mode for path in agent.state_dir.rglob("*") if path.is_file()}
     assert modes and not [path for path, mode in modes.items() if mode & 0o007]
+
+
+def test_bodies_in_tiny_chunks_are_read_in_turns_and_arrive_whole():
+    async def main():
+        site, flusher = Mock(), Flusher()
+        for _ in range(3):
+            connection = Connection(site, flusher)
+            connection.connection_made(transport)
+            connection.data_received(head + b"1\r\nx\r\n" * 40_000 + b"0\r\n\r\n")
+        assert transport.pause_reading.call_count == 3
+        for turn in range(1, 20):
+            await asyncio.sleep(0)
+            assert transport.resume_reading.call_count == turn
+        for _ in range(10):
+            await asyncio.sleep(0)
+        assert transport.resume_reading.call_count == transport.pause_reading.call_count
+        assert [call.args[1].body for call in site.handle.call_args_list] == [b"x" * 40_000] * 3
+        assert sum(call.args[1] for call in site.charge.call_args_list) > 3 * 280_000
+
+    head = b"POST /v1/completions HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n"
+    transport = Mock(**{"is_closing.return_value": False})
+    asyncio.run(main())

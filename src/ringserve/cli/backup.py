@@ -42,6 +42,7 @@ def run(args: argparse.Namespace) -> None:
         draft = Path(scratch, "draft")
         draft.mkdir(0o700)
         about = {"cluster_id": client.cluster.id, "taken_at": time.time()}
+        (draft / "log.sqlite").touch(0o600)
         with (draft / "log.sqlite").open("wb") as file:
             asyncio.run(_fetch(client, file))
             file.flush()

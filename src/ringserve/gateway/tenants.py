@@ -110,10 +110,12 @@ class _Reader:
                 if part.strip(b" \t\n")
             }
             found = [self._parts[part] for part in parts if part in self._parts]
-            tenants = [pair for each in found for pair in each.tenants.items()]
-            settings = [pair for each in found for pair in each.settings.items()]
-            whole = _Reading(dict(tenants), dict(settings))
-            if found and (len(whole.tenants), len(whole.settings)) == (len(tenants), len(settings)):
+            whole, entries = _Reading({}, {}), 0
+            for each in found:
+                whole.tenants.update(each.tenants)
+                whole.settings.update(each.settings)
+                entries += len(each.tenants) + len(each.settings)
+            if found and len(whole.tenants) + len(whole.settings) == entries:
                 return whole
         # Parts that overlap, or fail alone, may be valid together. And only this can name a line.
         return _reading(*_parse_file(self._path, data))

@@ -55,9 +55,10 @@ def keep_reading(read: Callable[[], object], every_s: float = REREAD_S) -> None:
     """
 
     def repeat() -> None:
-        failure = ""
+        failure, began = "", time.monotonic()
         while True:
-            time.sleep(every_s)
+            time.sleep(max(every_s / 10, began + every_s - time.monotonic()))
+            began = time.monotonic()
             try:
                 read()
                 failure = ""

@@ -4,6 +4,7 @@
 - Every state in which it waits for the client has a deadline, so silent clients cannot fill it up.
 - A response has ended only when its last byte has left. Until then its request is still held, and
   any other end of the connection shows that the response was cut.
+- A body in tiny chunks costs far more than its size, so all such bodies are read in turns.
 - A request that a proxy might frame or route otherwise than we do is refused (RFC 9112).
 """
 
@@ -32,6 +33,8 @@ from ringserve.system import clock
 MAX_HEAD_BYTES = 32 << 10
 MAX_HEADERS = 128
 MAX_PIPELINED = 16
+MOST_CHUNKS = 128
+"""A connection waits for its turn once one read has had this many pieces of bodies."""
 HEAD_S = 10.0
 BODY_S = 30.0
 IDLE_S = 75.0
@@ -68,6 +71,8 @@ class Exchange:
     error: ApiError | None = None
     tenant: str = ""
     charged_bytes: int = 0
+    deferred_bytes: int = 0
+    """The most of its connection's bytes that have waited for a turn. They are charged to it."""
     decoded_bytes: int = 0
     """What its body takes as values, once it is parsed."""
     seated: bool = False
@@ -106,7 +111,7 @@ class Connection(asyncio.Protocol):
         self._resets = self._closing = self._dropped = self._hung_up = False
         self._leaving = False
         """The response is all written, but the kernel has not sent it all."""
-        self._unparsed_bytes = self._acknowledged = 0
+        self._unparsed_bytes = self._acknowledged = self._chunks = self._uncharged_bytes = 0
         self._read_by = self._write_by = NEVER
         self.last_response = False
         """Close after the response in progress, or else the next."""
@@ -395,6 +400,7 @@ class Connection(asyncio.Protocol):
     def _read(self, data: bytes) -> None:
         if self._deaf:
             return
+        self._chunks = 0
         try:
             # In pieces, since the parser gathers an unfinished header with no limit of its own.
             for start in range(0, len(data), MAX_HEAD_BYTES):
@@ -405,6 +411,10 @@ class Connection(asyncio.Protocol):
                     raise _head_too_large()
                 if self._in_head and self._reading:
                     self._site.charge(self._reading, len(piece))
+                self._charge_body()
+                if self._chunks > MOST_CHUNKS:
+                    self._defer(data[start + MAX_HEAD_BYTES :])
+                    break
         except ApiError as error:
             self.refuse(error.with_traceback(None))
         except httptools.HttpParserCallbackError as error:
@@ -414,6 +424,25 @@ class Connection(asyncio.Protocol):
         except httptools.HttpParserError as error:
             self.refuse(ApiError("malformed_request", f"this is not valid HTTP: {error}"))
         self._advance()
+
+    def _defer(self, rest: bytes) -> None:
+        def go_on() -> None:
+            if not self.transport.is_closing():
+                self.transport.resume_reading()
+                self._read(rest)
+
+        if holder := next(reversed(self.requests), None):
+            self._site.charge(holder, max(0, len(rest) - holder.deferred_bytes))
+            holder.deferred_bytes = max(holder.deferred_bytes, len(rest))
+        self.transport.pause_reading()
+        self._flusher.turns.add(go_on)
+
+    def _charge_body(self) -> None:
+        size, self._uncharged_bytes = self._uncharged_bytes, 0
+        if size and self._reading:
+            if len(self._reading.body) > MAX_BODY_BYTES:
+                raise _body_too_large()
+            self._site.charge(self._reading, 2 * size)  # It is held as text and as token ids.
 
     def eof_received(self) -> bool:
         """Return whether to keep the socket, in order to learn if the last send ever leaves."""
@@ -489,12 +518,12 @@ class Connection(asyncio.Protocol):
     def on_body(self, body: bytes) -> None:
         if exchange := self._reading:
             self._unparsed_bytes = 0
-            if len(exchange.body) + len(body) > MAX_BODY_BYTES:
-                raise _body_too_large()
-            self._site.charge(exchange, 2 * len(body))  # It is held as text and as token ids.
+            self._chunks += 1
+            self._uncharged_bytes += len(body)
             exchange.body += body
 
     def on_message_complete(self) -> None:
+        self._charge_body()
         if self._reading and not self._upgrading:
             self._queue.append(self._reading)
             self._reading = None

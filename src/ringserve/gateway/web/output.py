@@ -17,6 +17,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from ringserve.gateway.web.tls import Tls
+from ringserve.gateway.web.turns import Turns
 from ringserve.gateway.web.unsent import Unsent, stop_sending
 from ringserve.system import clock
 
@@ -159,6 +160,7 @@ class Flusher:
         self._events = 0
         self._counted_from = clock.now()
         self._busy = False
+        self.turns = Turns()
         self.unsent = Unsent()
 
     def write(self, output: Output, data: bytes) -> None:
