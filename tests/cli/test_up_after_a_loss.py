@@ -54,6 +54,7 @@ def test_up_resumes_the_load_that_the_copy_holders_have(cluster, request, loss):
     state_dir = cluster.node("loader").state_dir
     if loss == "backup":
         cluster.run("backup", cluster.root / "backup")
+        assert not (cluster.root / "backup" / "log.sqlite").stat().st_mode & 0o077
     cluster.load(cluster.plan(EAST, model=cluster.model(2)))
     stop(cluster)
     for path in state_dir.glob("*.sqlite*"):

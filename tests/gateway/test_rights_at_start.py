@@ -66,6 +66,11 @@ def test_waiting_work_starts_under_its_tenant_s_new_limits():
     key.return_value = Grant(share=Share(sessions=7))
     rig.wait(0.25)
     assert [each.share.sessions for each in rig.opens] == [0, 7, 7]
+    rig.give(rig.opens[1], 0)
+    rig.wait(2)  # Only the first still waits at its head under the old limits.
+    assert [(each.request, each.share.sessions) for each in rig.opens[3:]] == [
+        (rig.opens[0].request, 7)
+    ]
 
 
 def test_a_waiting_request_keeps_the_prompts_of_only_two_loads():

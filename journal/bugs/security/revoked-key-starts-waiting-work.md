@@ -11,7 +11,8 @@ whose rate had been removed went on waiting at the old one.
 
 **Fix.** An arrival holds a credential, which returns the key's present grant. The gateway reads it when a pipelined request's turn
 comes, after parsing, at each try for a ring, twice a second while the request waits at a head, and at its first token. A key
-that has gone to another tenant counts as revoked. An answer that has a token goes on, through replays too.
+that has gone to another tenant counts as revoked. An answer that has a token goes on, through replays too. Flex work that
+waits at a head is sent again if its tenant's limits change, since a head learns them only from new sessions.
 
 The tier is still settled on arrival. Reading it again would turn a queue of thousands of flex requests into as many refusals.
 

@@ -23,7 +23,7 @@ from ringserve.gateway.rings import Generation, RingView
 from ringserve.gateway.states import HAS_FOUND_RING, State
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId, written_name
-from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Holdings, Open, Tokens
+from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Holdings, Open, Share, Tokens
 from ringserve.protocol.usage import CLOSE_S, NEVER, Delivery, Result, Sending
 
 PROGRESS_GAP_S = 1.5
@@ -179,6 +179,8 @@ class Request:
     has_started: bool = False
     elsewhere: Holdings = field(default_factory=Holdings)
     """What its last head was told that its tenant holds under other heads."""
+    told_share: Share | None = None
+    """The limits that its last head was told."""
     offered_at: float = 0
     """When a head was first asked to take it, since it last lost a session."""
     kept_on: RingView | None = None
@@ -297,7 +299,7 @@ class Request:
         return draft.cached_tokens
 
     def note_session(self, now: float, ring: RingView, session: int) -> None:
-        self.ring, self.session = ring, session
+        self.ring, self.session, self.told_share = ring, session, self.grant.share
         self.cached_on, self.room_due_at = None, math.inf
         self.offered_at = self.offered_at or now
         self.attempts += 1
