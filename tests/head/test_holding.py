@@ -240,3 +240,15 @@ def test_a_resume_that_waits_for_a_seat_keeps_its_drain_open_and_its_turn_on_the
     assert new.head.out.pop()[1].reason == "overloaded"
     old.head.open(0, message(NEW_ID, cut.session), old.now, [new.head])
     assert list(old.head.work.sessions) == [NEW_ID]
+
+
+def test_a_stream_that_has_outgrown_its_transcript_keeps_its_place_too(monkeypatch):
+    monkeypatch.setattr(holding, "MAX_TRANSCRIPT_BYTES", 20)
+    ring = Ring()
+    request = ring.stream(500)
+    ring.head.closing.assigned(5, leaving=True, lingers=True)
+    ring.run(3)
+    ring.head.cancel(Cancel(RING, request.session))
+    ring.run(CUT_S - 1)
+    assert ring.resume(request) == "not_held" and ring.told[-1].keeps_place
+    assert not ring.head.closing.closed

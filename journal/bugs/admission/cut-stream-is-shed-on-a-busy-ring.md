@@ -13,3 +13,6 @@ Found by an independent tester, a model: `cut-stream-is-shed-on-a-busy-ring.py`.
 **Test.** `test_a_busy_ring_takes_a_cut_stream_back_for_a_stated_time`. The script passes.
 
 **Cost.** About 150 bytes for each stream that was cut in the last 30 s, and two optional fields between gateway and head.
+
+**A hole in that fix.** A tester, a model, showed that a stream kept no place once its transcript had passed 1 MiB (`long-stream-with-logprobs-keeps-no-place.py`).
+The place no longer depends on the transcript: `test_a_stream_that_has_outgrown_its_transcript_keeps_its_place_too`.

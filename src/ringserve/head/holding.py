@@ -92,6 +92,17 @@ class Holding:
         """Whether its client can have an event's id."""
         return session in self._running and bool(self._running[session].transcript)
 
+    def cut(self, session: Whole, served_s: float) -> bool:
+        """Take a session that its gateway has cancelled. Return whether it can be resumed."""
+        asked = session.request
+        if session.id in self._running:
+            return self.has_begun(session.id)
+        # It has outgrown its transcript, or was replayed with none.
+        is_unheld = asked.transcript is not None or (asked.generated > 0 and asked.client_resumes)
+        if is_unheld:
+            self._cut[asked.request] = served_s + (HOLD_S if asked.client_resumes else CUT_S)
+        return is_unheld
+
     def is_running(self, request: bytes) -> bool:
         streams = self._by_request.get(request, ())
         return any(each.session and not _is_closed(each) for each in streams)

@@ -187,7 +187,7 @@ class Service:
         if session := self._find(session_id):
             if isinstance(session, Session) and session.made:
                 self.work.room.forecast.learn(session, cut_short=False)
-            if self.holding.has_begun(session_id):
+            if self.holding.cut(session, self.served_s):
                 self.cuts.add(session.request.request, self.served_s)
             self._close(session)
             self.make_room()
