@@ -123,6 +123,21 @@ def test_no_other_model_answers_while_the_run_s_is_away(gateway, tmp_path):
     assert (gateway.batch(), set(ends(tmp_path).values())) == (None, {"big"})
 
 
+@pytest.mark.parametrize("refusal", ["model_not_found", "no_ring", "model_error", 413])
+def test_lines_that_are_turned_away_keep_no_others_from_their_answers(
+    gateway, tmp_path, monkeypatch, refusal
+):
+    monkeypatch.setattr(batch, "LEAST_REQUESTS", 2)
+    models = ["small"] * 8 + ["big"] * 2
+    write(tmp_path, (request(n, body={"model": model}) for n, model in enumerate(models)))
+
+    def refuse(body):
+        return refusal if body["model"] == "small" and len(ends(tmp_path)) < 2 else None
+
+    gateway.refuse = refuse
+    assert (gateway.batch(), sorted(ends(tmp_path).values())) == (None, sorted(models))
+
+
 def test_a_new_run_is_refused_if_a_line_s_model_is_not_served(gateway, tmp_path):
     write(tmp_path, [request(1), request(2, body={"model": "bgi"})])
     assert "line 2: the model 'bgi'" in gateway.batch()

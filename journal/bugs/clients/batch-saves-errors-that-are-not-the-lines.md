@@ -20,3 +20,7 @@ The default model's hash is part of the run's name, and every line is sent with 
 
 **Cost.** A file that names a model which is not served is refused whole, before any line is sent. A line that keeps failing
 costs one more billed token. If 0.14.0 continues a run of this release, a line that was answered but not saved gets a 422, since its body differs.
+
+**A bug in that fix.** A tester, a model, showed that an unloaded model's waiting lines filled the window, so that no line of a sound model was ever sent
+(`batch-is-blocked-by-another-models-lines.py`). A line that is turned away three times is now set aside, with its model's other lines if none was answered
+meanwhile, and the run makes further passes over the input. `test_lines_that_are_turned_away_keep_no_others_from_their_answers` shows it.

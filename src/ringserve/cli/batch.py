@@ -11,7 +11,7 @@ import random
 import secrets
 import ssl
 import stat
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Awaitable
 from contextlib import suppress
 from itertools import chain
@@ -45,6 +45,10 @@ OWN_FAULTS = (
 FAILURES = ("model_error", "internal_error")
 """Either the line or the model is at fault."""
 MOST_FAILURES = 3
+OF_MODELS = ("model_not_found", "permission_denied", "no_ring", "stalled")
+MOST_REFUSALS = 3
+"""After so many refusals that other lines may be spared, a line is set aside for the next pass. So
+are all lines of its model, if none was answered meanwhile."""
 BUSY = ("overloaded", "rate_limit_exceeded")
 BROKEN = (httpx2.TransportError, ssl.SSLError)
 NO_MODEL = "no model is loaded"
@@ -158,6 +162,10 @@ class _Run:
         self._default: str | None = None
         """The model of the lines that name none."""
         self._last_model: str | None = None
+        self._answers: Counter[str | None] = Counter()
+        """By model."""
+        self._away: set[str | None] = set()
+        """The models whose lines this pass leaves out."""
         self._requests = self._bytes = 0
         self._has_room = asyncio.Event()
         self._outage = Outage()
@@ -183,15 +191,10 @@ class _Run:
                 await (self._check_generation() if self._generation else self._fix_models())
                 files.begin(self._default)
                 watchers.append(tasks.create_task(self._watch_health()))
-                for line in files.left():
-                    await self._wait_for_fewer_than(self._window.size)
-                    if self._retired:
-                        break
-                    body = line.body(self._default)
-                    self._requests, self._bytes = self._requests + 1, self._bytes + len(body)
-                    tasks.create_task(self._finish(line, body))
-                    await asyncio.sleep(0)  # A burst of new connections would hold up the others.
-                await self._wait_for_fewer_than(1)
+                await self._send_open_lines(tasks)
+                while files.done < files.total and not (self._retired or files.input_has_changed):
+                    await asyncio.sleep(random.uniform(1, 2))
+                    await self._send_open_lines(tasks)
                 for watcher in watchers:
                     watcher.cancel()
         except* (RingserveError, OSError) as errors:
@@ -200,6 +203,20 @@ class _Run:
             raise RingserveError("the input changed during the run; put it back to continue")
         if files.done < files.total:
             raise RingserveError(f"{self._retired}, so the open lines need a new run")
+
+    async def _send_open_lines(self, tasks: asyncio.TaskGroup) -> None:
+        """One pass over the input. Lines that are set aside stay open for the next."""
+        self._away.clear()
+        for line in self._files.left():
+            await self._wait_for_fewer_than(self._window.size)
+            if self._retired:
+                break
+            if line.problem or (line.model or self._default) not in self._away:
+                body = line.body(self._default)
+                self._requests, self._bytes = self._requests + 1, self._bytes + len(body)
+                tasks.create_task(self._finish(line, body))
+            await asyncio.sleep(0)  # A burst of new connections would hold up the others.
+        await self._wait_for_fewer_than(1)
 
     async def _wait_for_fewer_than(self, requests: int) -> None:
         while self._requests >= requests or self._bytes > MOST_BYTES:
@@ -284,13 +301,15 @@ class _Run:
     async def _send(self, line: Line, body: bytes) -> httpx2.Response | None:
         """Send a line until it is answered or known to be at fault. Its key makes that safe.
 
-        Return None if the line must stay open, and waiting cannot help.
+        Return None to leave it open, so that it keeps no other line from being sent.
         """
-        key, failures = self._files.id(line), 0
+        key, failures, refusals = self._files.id(line), 0, 0
         model = self._last_model = line.model or self._default
+        answers = self._answers[model]
         while True:
             response = await self._post(line.url, body, key)
             if _is_answer(response):
+                self._answers[model] += 1
                 return response
             code, why = _error_of(response).values()
             is_unnamed = line.model is None and not self._files.has_fixed_model
@@ -307,22 +326,32 @@ class _Run:
                 return response
             # The last failure counts only just after the model has been seen to work.
             if failures == MOST_FAILURES - 1 and not (
-                code in FAILURES and await self._works(model)
+                code in FAILURES and await self._works(line.url, model)
             ):
                 failures -= 1
             if code in BUSY:
                 self._outage.note_load(clock.now(), why)
             else:
                 self._outage.note(clock.now(), why)
+            is_of_model = code in OF_MODELS or (code in FAILURES and failures < MOST_FAILURES - 1)
+            refusals += is_of_model or (code == "http_error" and response.is_client_error)
+            if refusals >= MOST_REFUSALS:
+                if is_of_model and self._answers[model] == answers:
+                    self._away.add(model)
+                return None
             asked = response.headers.get("retry-after", "")
             pause_s = min(int(asked), 60) if asked.isdecimal() else 1
             await asyncio.sleep(pause_s * random.uniform(1, 2))
 
-    async def _works(self, model: str | None) -> bool:
+    async def _works(self, path: str, model: str | None) -> bool:
         """Whether the model can make one token, for a prompt that is not the input's."""
-        body = {"model": model, "prompt": "a", "max_tokens": 1, "service_tier": "flex"}
+        body: dict[str, object] = {"model": model, "max_tokens": 1, "service_tier": "flex"}
+        if path == "/v1/completions":
+            body["prompt"] = "a"
+        else:
+            path, body["messages"] = "/v1/chat/completions", [{"role": "user", "content": "a"}]
         key = f"batch_check_{secrets.token_hex(16)}"
-        return _is_answer(await self._post("/v1/completions", msgspec.json.encode(body), key))
+        return _is_answer(await self._post(path, msgspec.json.encode(body), key))
 
     async def _post(self, path: str, body: bytes, key: str) -> httpx2.Response:
         try:

@@ -121,8 +121,7 @@ class Files:
         data = _BREAKS.sub(lambda found: b"\\u%04x" % ord(found[0].decode()), data)
         self.check_output()
         self._append(data if self.done else data.removeprefix(_opening(self._run)))
-        self.done += 1
-        self.failed += bool(error)
+        self._note_done(line.number, bool(error))
 
     def sync(self) -> None:
         os.fsync(self._output.fileno())
@@ -190,12 +189,15 @@ class Files:
             [(is_named,)] = self._seen.execute(query, (number,))
         except (ValueError, OverflowError, msgspec.DecodeError):
             return False
-        self._seen.execute("update lines set is_done = true where line = ?", (number,))
-        self.done += 1
-        self.failed += bool(result.error)
+        self._note_done(number, bool(result.error))
         if result.response and not (is_named or self._answered_by):
             self._answered_by = result.response.body.model
         return True
+
+    def _note_done(self, number: int, has_failed: bool) -> None:
+        self._seen.execute("update lines set is_done = true where line = ?", (number,))
+        self.done += 1
+        self.failed += has_failed
 
     def _parse(self, text: Text) -> Line:
         line = parse(text)
