@@ -11,7 +11,7 @@ from ringserve.backends.interface import DAMAGED_CACHE, DAMAGED_WEIGHTS, Damaged
 from ringserve.backends.reference import sequence_table
 from ringserve.backends.registry import backend_named
 from ringserve.backends.stand_in.weights import write_model
-from ringserve.host.agent.instructions import KillStage, ToLoader
+from ringserve.host.agent.instructions import KillStage, StartStage, ToLoader
 from ringserve.host.agent.pool import Pool
 from ringserve.host.health import watch
 from ringserve.host.stage import weights
@@ -282,3 +282,19 @@ def test_damaged_weights_restart_each_stage_that_shares_them(shares, error):
     agent.say(Failed(error))
     killed = [each.ring for each in agent.take(KillStage)]
     assert killed == [RING] + [newer] * (shares and error == DAMAGED_WEIGHTS)
+
+
+@pytest.mark.parametrize("on_rows", [False, True])
+def test_only_a_crash_on_no_request_s_rows_delays_the_next_start(on_rows):
+    agent, starts = rig.Follower(), []
+    for epoch in range(rig.EPOCH + 1, rig.EPOCH + 3):
+        agent.arrive(0, epoch=epoch, probe=True)
+        agent.finish()
+        agent.seals.computing[0] = on_rows * (1 + agent.arrive(1, epoch=epoch).index)
+        agent.say(Failed("a crash", is_crash=True))
+        agent.call("stage_exited", RING, 1)
+        if agent.take(StartStage):
+            starts.append(epoch)
+            agent.core.stage_spawned(RING, 1, 1, agent.seals)
+            agent.say(Ready())
+    assert len(starts) == 1 + on_rows

@@ -58,3 +58,15 @@ def test_crashes_that_are_far_apart_end_no_request():
         ring.run(1)
         ring.head.tick(0, ring.now + FORGIVEN_S)
     assert ring.crashes == STRIKES and not request.finished
+
+
+def test_a_repeat_of_a_fatal_prompt_ends_with_no_crash_for_its_own_tenant_only():
+    ring = Crashing(lambda table: (table["token"] == 666).any())
+    for seed in range(3):
+        request = ring.ask([1, 666, 2], 5, options={"seed": seed})
+        ring.run(3)
+        assert request.session in ring.failed and ring.crashes == STRIKES
+    ring.is_fatal = lambda table: False
+    others = [ring.ask([1, 666, 2], 5, tenant="u"), ring.ask([1, 666, 3], 5)]
+    ring.run_dry()
+    assert all(len(each.tokens) == 5 for each in others)

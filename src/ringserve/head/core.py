@@ -22,7 +22,7 @@ from ringserve.head.mirroring import Room
 from ringserve.head.outbox import Outbox
 from ringserve.head.reports import with_load
 from ringserve.head.schedule.costs import RingCosts
-from ringserve.head.service import Service, Totals
+from ringserve.head.service import Service, Totals, failure
 from ringserve.head.suspects import CRASHED, Suspects
 from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
@@ -382,6 +382,11 @@ class Head:
         """`beside` are the heads of this ring's other generations and placements."""
         if self.closing.refuses(request):
             self.out.append((gateway, Ended(self.id, request.session, "draining", 1)))
+            return
+        if self._suspects.is_fatal(request):
+            self.out.append(
+                (gateway, failure(self.id, request.session, request.generated, CRASHED))
+            )
             return
         beside = list(beside)
         if self._service:

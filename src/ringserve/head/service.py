@@ -200,8 +200,7 @@ class Service:
             session.group.take(session, 0, cause.encode(), Finish.FAILED)
             self._pass_on(session.group, now)
         else:
-            entry = session.id, session.ending.count, 0, cause.encode(), int(Finish.FAILED)
-            message = Tokens(self._ring, [entry], {session.id: 0})
+            message = failure(self._ring, session.id, session.ending.count, cause)
             self.holding.record(session.gateway, message, self.served_s, now)
             self._out.append((session.gateway, message))
             self._close(session)
@@ -440,6 +439,11 @@ class Service:
             self.totals.finished += 1
             self._note_conversation(session)
         work.close(session)
+
+
+def failure(ring: RingId, session: int, index: int, cause: str) -> Tokens:
+    """What a gateway gets in place of the token with this index."""
+    return Tokens(ring, [(session, index, 0, cause.encode(), int(Finish.FAILED))], {session: 0})
 
 
 def _wholes(sessions: Iterable[Session]) -> list[Whole]:

@@ -184,7 +184,7 @@ class HostedRing:
             stage.happen(Event.HELD)
         else:
             step = stage.fatal_step(message)
-            stage.fault(message.error, message.bad_model)
+            stage.fault(message.error, message.bad_model, on_rows=step is not None)
             self._lose_stage(index, "failed", now)
             for pipeline in self._users(index):
                 if step and step.owner is pipeline:

@@ -5,7 +5,8 @@
 - A process starts only once the one before it has exited, so a device never holds two copies.
   It also waits until its device has room.
 - A process that fails, or hangs, is killed and started again: at once the first time, and then
-  after a back-off. What was measured of its cost stays.
+  after a back-off. What was measured of its cost stays. A crash on a request's rows adds no
+  back-off, or that request's client could keep the ring down for all.
 - Time is counted in the agent's ticks, so a pause of the whole host makes no stage overdue.
 - Nor does a wait for a processor: a stage feels a shortage long before its idle agent does.
 - A process that a signal has stopped is not killed as hung. Just before that, it is continued.
@@ -223,7 +224,7 @@ class Supervisor:
         self.awaits_weights = False
         """Its start has no deadline while its host fetches them, which may take any time."""
         self._out = out
-        self._bad_model = False
+        self._bad_model = self._crashed_on_rows = False
         self._failures = 0
         self._start_at = 0.0
         self._backoff_s = 0.0
@@ -364,10 +365,10 @@ class Supervisor:
         self.memory.resized()
         self._silent_s = self.overdue_s = 0
 
-    def fault(self, error: str, bad_model: bool = False) -> None:
+    def fault(self, error: str, bad_model: bool = False, *, on_rows: bool = False) -> None:
         self.happen(Event.FAULT)
         self.error = error
-        self._bad_model = bad_model
+        self._bad_model, self._crashed_on_rows = bad_model, on_rows
         self._out.append(KillStage(self.ring_id.unplaced, self.index))
 
     def lose_weights(self) -> None:
@@ -386,8 +387,10 @@ class Supervisor:
             self._backoff_s = 0
         # Wrong weights are not tried again at once, so that a status can show the failure.
         wait_s = max(self._backoff_s, FIRST_BACKOFF_S * self._bad_model)
-        self._backoff_s = min(max(2 * wait_s, FIRST_BACKOFF_S), LAST_BACKOFF_S)
-        self._start_at = now + wait_s
+        if not self._crashed_on_rows:
+            self._backoff_s = min(max(2 * wait_s, FIRST_BACKOFF_S), LAST_BACKOFF_S)
+        self._start_at = now + wait_s * (not self._crashed_on_rows)
+        self._crashed_on_rows = False
         self._failures += 1
         self.error = self.error or "it was stopped"
         self.pid = None
