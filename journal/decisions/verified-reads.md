@@ -20,11 +20,14 @@ Each of 4,000 copies got one flipped bit, zeroed sector or truncation, half of t
 | SQLite's `cksumvfs`, with a write-ahead log | It does not cover that log. A byte that was changed there was read back, and then got a valid checksum at the checkpoint |
 | `cksumvfs`, with a rollback journal | It passed 8,000 damaged tables, and was the first fix. A tester then put one page's earlier version back, and a key got a second answer |
 | A count and an XOR of the keys | Not built. It needs a scan of the whole table before the first answer, and another design for the ledger |
-| **Checksums in a second file, with a rollback journal** | It passed 2,000 damaged tables, and every lost write. It is 80 lines on APSW, and needs no scan |
+| **Checksums in a second file, with a rollback journal** | It passed 2,000 damaged tables, and every lost write. It is 130 lines on APSW, and needs no scan |
 
 The second file needs no recovery of its own, since SQLite rolls a crash back through the same layer.
 A wrong guess was that SQLite reads only pages that it has written. With a cache of ten pages, 12 of 60 random workloads raised a false alarm, on pages that one
 transaction had taken and freed. So a blank page with no checksum is sound.
+
+A second wrong guess was that APSW's own file methods release the interpreter's lock. They do not: with each sync delayed by 0.1 s, another thread stood still for 0.22 s.
+So the layer reads, writes and syncs with `os`, and gathers neighbouring writes.
 
 A rollback journal syncs four times for each commit. So the table of keys keeps one transaction open, and commits every 10 s or 8,192 keys. The log has the rest.
 

@@ -4,6 +4,7 @@
 """
 
 import errno
+import os
 import shutil
 import sqlite3
 import sys
@@ -234,6 +235,24 @@ def test_a_page_that_was_never_written_is_no_damage(tmp_path):
                     file.execute("DELETE FROM t")
                     rows = {}
             assert dict(file.execute("SELECT * FROM t")) == rows
+
+
+def test_a_cache_waits_for_its_disk_only_in_calls_that_let_other_threads_run(tmp_path, monkeypatch):
+    """APSW's own methods do not, so a stalled disk would stop the loader's event loop."""
+    on_disk, real_write = {}, os.pwrite
+
+    def write(descriptor, data, at):
+        image = on_disk.setdefault(os.readlink(f"/proc/self/fd/{descriptor}"), bytearray())
+        image.extend(bytes(max(0, at - len(image))))
+        image[at : at + len(data)] = data
+        return real_write(descriptor, data, at)
+
+    monkeypatch.setattr(os, "pwrite", write)
+    monkeypatch.setattr(os, "fdatasync", sync := Mock(wraps=os.fdatasync))
+    with closing(CacheFile(tmp_path, "c")) as file, file.transaction():
+        file.execute("CREATE TABLE t (n)")
+    assert on_disk == {str(path): path.read_bytes() for path in tmp_path.glob("c.sqlite*")}
+    assert len({call.args for call in sync.mock_calls}) == len(on_disk) == 3
 
 
 def test_a_cache_is_rolled_back_and_not_rebuilt_after_a_crash_in_mid_commit(tmp_path):
