@@ -3,6 +3,7 @@
 import pytest
 
 from ringserve.head.pace import Pace
+from ringserve.protocol.ring import StageCost
 from tests.head.closed_loops import loop, refusals, slow_ring
 
 GROWTH = (30, 30), (36, 150)
@@ -96,3 +97,12 @@ def test_new_conversations_do_not_pass_the_prompts_that_a_lift_let_in():
     late = [each for each in requests[len(requests) // 3 :] if not (each.ended or each.on_time)]
     assert len(late) > 10
     assert max(each.times[0] - each.arrived for each in late) < ring.limits.queue_s
+
+
+@pytest.mark.parametrize("slow_s", [45, 90])
+def test_refusals_end_soon_after_a_slow_stage_has_recovered(slow_s):
+    ring = slow_ring()
+    ring.after(30, ring._costs.__setitem__, 0, StageCost(0, 0.05, 0.005, 0))
+    ring.after(30 + slow_s, ring._costs.__setitem__, 0, ring._costs[0])
+    loop(ring, [(36, 30 + slow_s + 70)])
+    assert refusals(ring, last_s=80) and not refusals(ring, last_s=40)

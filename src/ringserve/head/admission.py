@@ -26,6 +26,8 @@ SHED_MARGIN = 0.2
 """The same for a new conversation behind a shut door, which leaves room for later turns."""
 RATE_FALL_S = 5.0
 """A queue is read over many seconds, so its rate follows a fall in the present one this slowly."""
+RECOVERED = 2.0
+"""A ring whose top speed has risen so many times may no longer be overloaded."""
 RESERVED_SESSIONS = 0.25
 """The share of `sessions` that is added to it, for tenants that are below their share."""
 FEW_RIVALS = 8
@@ -47,6 +49,8 @@ class Admission:
     def __init__(self, work: Work) -> None:
         self._work = work
         self._steady_rate = Peak(RATE_FALL_S)
+        self._slowest = math.inf
+        """The ring's lowest top speed while some door has been shut."""
         self._read_rate = Peak(RATE_FALL_S)
         """The plain rows a second that the ring has really read. Replays do not lower it."""
 
@@ -195,7 +199,17 @@ class Admission:
             door = doors.setdefault(name, Door(now - passed_s + BURST_S))
             if not door.tick(limits, waits_s.get(name, 0), sessions[name], now, waiting.replays):
                 del doors[name]
+        self._watch_speed()
         self._time_stuck(passed_s, now)
+
+    def _watch_speed(self) -> None:
+        shut = [door for door in self._work.devices.doors.values() if door.is_shut]
+        speed = self._work.pace.most_rows_per_s
+        self._slowest = min(self._slowest, speed) if shut else math.inf
+        if speed > RECOVERED * self._slowest:
+            self._slowest = speed
+            for door in shut:
+                door.is_outdated = True
 
     def _time_stuck(self, passed_s: float, now: float) -> None:
         """New prompts are stuck if their tenant is slowed, or none of the rows ahead can leave."""

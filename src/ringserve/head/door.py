@@ -5,8 +5,8 @@ would only spend the ring on late prompts. So the door shuts once refusals last,
 and its clients are no fixed pool. A shut door allows almost no queue.
 
 The retries of waiting clients look like an overload until they are let in. So the door opens again
-when refusals stop, when demand falls, and from time to time. journal/decisions/self-clocked-head.md
-has the alternatives.
+when refusals stop, when demand falls, when the ring gets much faster, and from time to time.
+journal/decisions/self-clocked-head.md has the alternatives.
 """
 
 import math
@@ -59,6 +59,8 @@ class Door:
     shut_at: float = math.inf
     """It is finite while the door is shut."""
     has_reopened: bool = False
+    is_outdated: bool = False
+    """It was shut on a ring that has since become much faster."""
     clears: bool = False
     """It is shut on a queue so long that no lull would read it, so late prompts go first."""
     demands: dict[float, Rate] = field(default_factory=lambda: {s: Rate(s) for s in FALLS})
@@ -121,7 +123,8 @@ class Door:
         demand = {seconds: rate.per_s(now) for seconds, rate in self.demands.items()}
         if not self.has_reopened:
             self.excess = {s: max(demand[s] * s, count) for s, count in self.excess.items()}
-        has_fallen = wait_s <= limits.first_token_s and any(
+        has_fallen, self.is_outdated = self.is_outdated, False
+        has_fallen |= wait_s <= limits.first_token_s and any(
             max(per_s, demand[s]) * s < FALLS[s] * count - 1.5 * math.sqrt(count)
             for s, count in self.excess.items()
             if s < shut_s  # Clients that the queue held were not asking.
