@@ -1,5 +1,6 @@
 """The native engine checks all the memory that it reads, in the pass that reads it."""
 
+import os
 import subprocess
 import sys
 from itertools import product
@@ -94,6 +95,9 @@ def test_a_block_whose_memory_was_taken_away_is_noticed(tmp_path):
         model.run(TABLE[20:21])
 
 
+@pytest.mark.skipif(
+    "asan" in os.environ.get("LD_PRELOAD", ""), reason="the sanitizer makes every frame larger"
+)
 def test_a_long_prompt_runs_on_threads_with_small_stacks(tmp_path):
     models.tiny_model(tmp_path, max_position_embeddings=8192, num_attention_heads=3)
     code = f"""

@@ -53,3 +53,9 @@ def test_a_mistyped_url_is_refused_and_not_quoted_as_a_folder(url):
 @pytest.mark.parametrize("folder", ["/models/v7@12:30", "runs/a:b/step@3", "(old) v7", "./s3:/x@y"])
 def test_an_odd_folder_is_still_a_folder(folder):
     assert not is_url(folder)
+
+
+def test_many_keys_that_are_each_shallow_enough_are_refused_unparsed():
+    text = "".join(f"k{n}{'.a' * 30} = 1\n" for n in range(10_000))
+    with pytest.raises(PlanError, match="dots and opening brackets"):
+        parse_toml(text)

@@ -8,6 +8,8 @@ Found by an independent tester, a model: `guards`, `small-plan-fills-the-loaders
 
 **Fix.** `parse_toml` refuses a key of over 32 parts with a linear scan before it parses, and any deeper document after.
 
+A second tester, a model, then took 800 MiB with 57,000 keys of 31 parts. So a plan may also have only 262,144 dots and opening brackets.
+
 **Tests.** `tests/plan/test_hostile_text.py`.
 
 **Cost.** A string or comment with 32 dotted words in a row is refused too.

@@ -47,6 +47,8 @@ POSITIVE = (0.001, DAY_S)
 
 S = TypeVar("S", Reload, Limits)
 MAX_DEPTH = 32
+MAX_TABLES = 16 * MAX_STAGES
+"""Each dot or bracket may make a table, for which `tomllib` takes about 450 bytes."""
 TOO_DEEP = f"not valid TOML: it is nested too deeply, over {MAX_DEPTH} levels"
 _KEY_PART = r"""(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')"""
 LONG_KEY = re.compile(rf"\.[ \t]*+(?:{_KEY_PART}[ \t]*+\.[ \t]*+){{{MAX_DEPTH}}}")
@@ -54,6 +56,8 @@ LONG_KEY = re.compile(rf"\.[ \t]*+(?:{_KEY_PART}[ \t]*+\.[ \t]*+){{{MAX_DEPTH}}}
 
 
 def parse_toml(text: str) -> dict[str, Any]:
+    if sum(map(text.count, ".[{")) > MAX_TABLES:
+        raise PlanError(f"it has over {MAX_TABLES:,} dots and opening brackets")
     if LONG_KEY.search(text):
         raise PlanError(TOO_DEEP)
     try:
