@@ -153,3 +153,47 @@ def test_a_rollback_says_when_it_only_cancels_a_checkpoint(world):
     world.ship("c", FIRST)
     [note] = world.roll_back().notes
     assert "cancels generation 3" in note and "`rollback 1` goes further" in note
+
+
+@pytest.mark.parametrize("later", ["unload", "amend", "replace"])
+def test_a_slow_plan_undoes_no_later_unload_amendment_or_move(world, later):
+    changes = {"unload": op.Unload(1), "replace": op.Replace("h2", "h3")}
+    world.ask(changes.get(later, op.Amend(replace(FIRST, limits=MOVED.limits), PIN)))
+    assert "a later call" in why(world.save(plan("z", PAIR), age_s=15))
+    assert isinstance(world.ask(op.Amend(FIRST, PIN, age_s=15)), op.Failure)
+    assert isinstance(world.ship("b", FIRST, age_s=15), op.Failure) == (later == "unload")
+
+
+def test_a_rollback_that_arrives_late_does_not_reject_a_later_load(world):
+    finish(world, world.ship("b", FIRST))
+    world.run(20)
+    finish(world, world.ship("c", FIRST))
+    assert "a later call" in why(world.roll_back(age_s=15))
+
+
+@pytest.mark.parametrize("end", ["fails", "is rolled back"])
+def test_an_amendment_outlasts_the_checkpoint_that_was_under_way(world, end):
+    world["h1"].slow_starts.add("b")
+    world.ship("b", FIRST)
+    amended = replace(plan("b", PAIR, "h4", drain_s=77), limits=MOVED.limits)
+    assert world.ask(op.Amend(amended, PIN)) == op.Saved(2)
+    world.ask(op.Wait(2 if end == "fails" else world.roll_back().generation))
+    assert world.ask(op.GetLoad("today")).load.plan == replace(amended, model="a")
+
+
+def test_a_queued_checkpoint_has_an_amendment_in_the_plan_that_an_older_loader_starts(world):
+    world["h1"].slow_starts.add("b")
+    world.ship("b", FIRST)
+    world.ship("c", FIRST, next=True)
+    world.ask(op.Amend(amended := plan("b", PAIR | {"west": "h3"}), PIN))
+    assert world.core.state.intents[1].queued.written == replace(amended, model="c")
+
+
+def test_a_replace_that_fails_leaves_a_queued_load_on_its_own_hosts(world):
+    world["h1"].slow_starts.add("b")
+    world["h3"].bad_models.update("abc")
+    begin(world, plan("b", PAIR))
+    saved = world.save(plan("c", PAIR), next=True)
+    assert isinstance(world.ask(op.Replace("h2", "h3")), op.Failure)
+    finish(world, saved)
+    assert serving(world) == {("c", "h1", "h2")}

@@ -16,7 +16,7 @@ import pytest
 from ringserve.cli.client import Client
 from ringserve.client import pinning
 from ringserve.client.control import Control
-from ringserve.client.https import HOLD_S, OPERATIONS, ControlError
+from ringserve.client.https import AGE_HEADER, HOLD_S, OPERATIONS, ControlError
 from ringserve.client.link import LoaderLink, NoLoaderError
 from ringserve.loader.monitor.api import MAX_BODY_BYTES, MAX_CALLS, TOKENS_FILE
 from ringserve.proof.local import wait_for
@@ -110,6 +110,12 @@ def test_a_trainer_releases_holds_promotes_and_rolls_back_under_traffic(cluster)
         assert (back.rolls_back, answered_by(cluster)) == (2, 4)
     event = next(each for each in trainer.history().events if each.generation == 2)
     assert (event.by, event.reason) == ("token trainer", "step 2")
+    late = {"Authorization": f"Bearer {RELEASE}", AGE_HEADER: "3600000"}
+    body = {"weights": str(cluster.model(5))}
+    repeat = httpx.post(
+        f"{urls_of(cluster)[0]}/v1/load", json=body, headers=late, timeout=60, trust_env=False
+    )
+    assert (repeat.status_code, "a later call" in repeat.text) == (409, True)
     with pytest.raises(ControlError) as refusal:
         trainer.load(str(cluster.model(5)), if_generation=1)
     assert (refusal.value.status, refusal.value.code) == (409, "refused")

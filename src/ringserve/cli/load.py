@@ -67,6 +67,7 @@ def run(args: argparse.Namespace) -> None:
         (lambda source: connect().link.last_pin(source)) if args.amend else None,
     )
     control = connect()
+    control.link.began_at = began_at
     if args.keep_hosts:
         plan = control.on_running_hosts(plan, amend=args.amend, replaces=args.replace)
     serving = control.running_load(plan, "today", None, replaces=args.replace).load
@@ -74,7 +75,6 @@ def run(args: argparse.Namespace) -> None:
         plan, pin, private_url(args.plan), changes.change(args), hold=args.hold, amend=args.amend,
         force=args.force, beside=args.beside, replaces=args.replace, awaits_moves=not args.no_wait,
         label=args.label, next=args.next, follows="hosts" if args.keep_hosts else "",
-        began_at=began_at,
     )  # fmt: skip
     done = "is amended" if args.amend else "is saved"
     if serving and serving.generation != saved.generation and not args.amend:

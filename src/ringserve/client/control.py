@@ -30,7 +30,6 @@ from ringserve.protocol.plan.expand import plan_toml
 from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.plan.values import NAME, PlanError
 from ringserve.protocol.usage import FEWEST_KEPT, Accept, Gap, Keep, Number, Query
-from ringserve.system import clock
 from ringserve.system.errors import OptionError
 
 MAX_REASON_CHARACTERS = 500
@@ -166,7 +165,6 @@ class Control:
         check_load(hold, amend=amend, replaces=replace, label=label, next=next)
         if not (plan or weights):
             raise OptionError("give `weights`, a `plan`, or both")
-        began_at = clock.now()
         follows: operator.Follows = "plan" if not plan else "hosts" if keep_hosts else ""
         while True:
             text = plan or self._plan(GetLoad("today", model, last_asked=True))
@@ -177,7 +175,6 @@ class Control:
                 return self.save(
                     pinned, pin, private_url, change, hold=hold, amend=amend, force=force,
                     beside=beside, replaces=replace, label=label, next=next, follows=follows,
-                    began_at=began_at,
                 )  # fmt: skip
             except RefusedError:
                 # A pin holds for one table of settings, so a new table takes a new reading.
@@ -212,20 +209,15 @@ class Control:
         label: str = "",
         next: bool = False,
         follows: operator.Follows = "",
-        began_at: float | None = None,
     ) -> Saved:
-        """The second half of `load`: save a plan whose model this process has already pinned.
-
-        `began_at` is from before that, by `clock.now`.
-        """
+        """The second half of `load`: save a plan whose model this process has already pinned."""
         link = self.link
         if amend:
             amendment = operator.Amend(plan, pin, awaits_moves, beside, private_url, **change)
             return link.call(structs.replace(amendment, only_folder=follows == "plan"), Saved)
         save = structs.replace(link.new_save(plan, pin), force=force, share=hold, **change)
         save = structs.replace(save, beside=beside, replaces=replaces, private_url=private_url)
-        age_s = 0 if began_at is None else clock.now() - began_at
-        save = structs.replace(save, label=label, next=next, follows=follows, age_s=age_s)
+        save = structs.replace(save, label=label, next=next, follows=follows)
         return link.call(save, Saved)
 
     @operation("POST", "release")

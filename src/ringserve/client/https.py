@@ -22,6 +22,8 @@ from ringserve.system.errors import OptionError, RingserveError
 HOLD_S = 10.0
 """The API answers within this time, if only with `still_running`."""
 RETRY_S = 0.25
+AGE_HEADER = "Ringserve-Age-Ms"
+"""How long ago a call was first sent, so that its repeat undoes no later one."""
 
 Right = Literal["read", "bills", "release", "all"]
 
@@ -107,10 +109,12 @@ class Https:
         target, body = f"{operation.path}?{urlencode(given)}", None
         if operation.verb == "POST":
             target, body = operation.path, msgspec.json.encode(given, enc_hook=str)
-        give_up_at = time.monotonic() + self._patience_s
+        began_at = time.monotonic()
+        give_up_at = began_at + self._patience_s
         at, untrusted = self._answered, set()
         while True:
             loader = self._loaders[at]
+            headers[AGE_HEADER] = str(round((time.monotonic() - began_at) * 1000))
             try:
                 status, reply = self._send(loader, operation.verb, target, body, headers)
                 if status == 200:

@@ -98,6 +98,8 @@ class LoaderLink:
         self.identity = identity
         self.cluster = identity.cluster
         self.change_id = change_id
+        self.began_at: float | None = None
+        """For a link that makes one change: when that was first asked for, by `clock.now`."""
         self._by = by or identity.name
         self._patient = patient
         self._highest = self.cluster.folder / "highest-generation"
@@ -136,13 +138,13 @@ class LoaderLink:
 
     async def ask(self, request: OperatorToLoader, answer: type[T]) -> T:
         give_up_at = clock.now() + PATIENCE_S
-        began_at = clock.now() - (request.age_s if isinstance(request, Save) else 0)
+        began_at = clock.now() if self.began_at is None else self.began_at
         if isinstance(request, Change):
             request = msgspec.structs.replace(request, by=self._by, change_id=self.new_id())
         while True:
             link = await self.connect(give_up_at)
             self._patient |= isinstance(request, Change) and self.sees_changes_through
-            if isinstance(request, Save):
+            if isinstance(request, Change):
                 request = msgspec.structs.replace(request, age_s=clock.now() - began_at)
             try:
                 link.send(request)

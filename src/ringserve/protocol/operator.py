@@ -38,6 +38,8 @@ class Change(Struct, frozen=True, tag=True, kw_only=True):
     means that none is live."""
     change_id: int = 0
     """Random, and the same when the request is sent again, so that it is not made twice."""
+    age_s: float = 0
+    """How long ago the call began. It is refused if it would undo one that began later."""
 
 
 class Save(Change, frozen=True):
@@ -63,8 +65,6 @@ class Save(Change, frozen=True):
     next: bool = False
     """Let a load that is under way serve first, and take the place of any other that waits."""
     follows: Follows = ""
-    age_s: float = 0
-    """How long ago the call began. It is refused if a call that began later has overtaken it."""
 
 
 class Rollback(Change, frozen=True):

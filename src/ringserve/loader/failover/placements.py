@@ -16,7 +16,7 @@ from ringserve.loader.journal import records
 from ringserve.loader.journal.generations import note
 from ringserve.loader.journal.live import LiveRing
 from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
-from ringserve.loader.rollout import copies
+from ringserve.loader.rollout import copies, order
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Change, Done, Progress
@@ -133,18 +133,6 @@ def follow(
     return None
 
 
-def _move_queued_loads(review: Review, old: str, new: str) -> None:
-    """A queued load gets the new host too, since the old one is to be switched off."""
-    for lineage, intent in review.state.intents.items():
-        if queued := intent.queued:
-            placed, written = (
-                intents.moved(replace(queued, plan=plan), {}, {old: new}, replaces=True).plan
-                for plan in (queued.plan, queued.written)
-            )
-            moved = replace(queued, plan=placed, written=written)
-            review.journal.intend(lineage, replace(intent, queued=moved))
-
-
 def replace_host(review: Review, request: operator.Replace, begun: bool) -> Done | Progress:
     state = review.state
     old = request.old
@@ -180,8 +168,11 @@ def replace_host(review: Review, request: operator.Replace, begun: bool) -> Done
             begin(review, request, ring, hosts)
         if old in state.given_up:
             dismiss(review, old)
-    if concerned or not begun:
-        _move_queued_loads(review, old, new)
+        for lineage in dict.fromkeys(ring.lineage for ring in unmoved):
+            order.note(review, lineage, request, "hosts")
+    if not unmoved and (concerned or not begun):  # A load may have been queued since the move.
+        for lineage, intent in state.intents.items():
+            review.journal.intend(lineage, intents.after_replace(intent, {old: new}))
     if not request.wait:
         return Done()
     leaving = (ring for ring in state.rings() if old in ring.all_hosts)

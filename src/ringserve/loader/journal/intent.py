@@ -40,10 +40,12 @@ class Asked(Struct, frozen=True):
     """When the latest calls that took effect began, in Unix time by that term's leader."""
 
     term: int = 0
-    weights_at: float = 0
-    """The latest that chose weights."""
-    any_at: float = 0
-    """The latest that chose weights or a plan."""
+    choices: tuple[tuple[str, float], ...] = ()
+    """By what they chose: see `rollout.order`."""
+
+    @property
+    def at(self) -> dict[str, float]:
+        return dict(self.choices)
 
 
 class Intent(Struct, frozen=True):
@@ -121,10 +123,14 @@ def amend(intent: Intent, plan: Plan, written: Plan, *, serves: bool) -> Intent:
         if before and set(before.ring_names) == set(amended.ring_names):
             before = None
         return replace(intent, canary=amended, canary_before=before and _on_hosts_of(before, plan))
-    good = intent.good
+    good, queued = intent.good, intent.queued
+    if queued and queued.follows == "plan":  # A loader of 0.14.0 would start it as it stands.
+        placed, asked = (replace(each, model=queued.plan.model) for each in (plan, written))
+        intent = replace(intent, queued=replace(queued, plan=placed, written=asked))
+    assert intent.newest
     if good and good.generation != amended.generation and amended.follows == "plan":
-        # The operator did not choose these weights, and their failure must not undo the limits.
-        intent = _with_good(intent, _with_limits(good, intent.newest.plan, plan))
+        # The operator did not choose these weights, and their failure must not undo the amendment.
+        intent = _with_good(intent, _with_settings(good, intent.newest.plan, plan))
     if good is None or good.generation != amended.generation:
         return replace(intent, want=amended)
     if set(good.ring_names) == set(amended.ring_names):
@@ -132,14 +138,21 @@ def amend(intent: Intent, plan: Plan, written: Plan, *, serves: bool) -> Intent:
     return _with_good(replace(intent, want=amended), _on_hosts_of(good, plan))
 
 
-def _with_limits(target: Target, before: Plan, after: Plan) -> Target:
-    """The target, with the limits in which `after` differs from `before`."""
-    changed = dict(asdict(after.limits).items() - asdict(before.limits).items())
-    plan, written = (
-        replace(each, limits=replace(each.limits, **changed))
-        for each in (target.plan, target.written)
-    )
-    return replace(target, plan=plan, written=written)
+def _with_settings(target: Target, before: Plan, after: Plan) -> Target:
+    """The target, with the limits, reload settings and standbys that `after` has changed."""
+    limits = dict(asdict(after.limits).items() - asdict(before.limits).items())
+    reload = dict(asdict(after.reload).items() - asdict(before.reload).items())
+    if after.reload.dead_rings >= len(target.plan.rings):
+        reload.pop("dead_rings", None)
+    had = {ring.name: ring.standby for ring in before.rings}
+    standbys = {r.name: r.standby for r in after.rings if r.standby != had.get(r.name)}
+
+    def changed(plan: Plan) -> Plan:
+        rings = tuple(replace(r, standby=standbys.get(r.name, r.standby)) for r in plan.rings)
+        plan = replace(plan, limits=replace(plan.limits, **limits))
+        return replace(plan, rings=rings, reload=replace(plan.reload, **reload))
+
+    return replace(target, plan=changed(target.plan), written=changed(target.written))
 
 
 def _on_hosts_of(way_back: Target, plan: Plan) -> Target:
@@ -271,6 +284,17 @@ def moved(
         return ring.placed_on(hosts)
 
     return replace(target, plan=replace(target.plan, rings=tuple(map(placed, target.plan.rings))))
+
+
+def after_replace(intent: Intent, left: Mapping[str, str]) -> Intent:
+    """A queued load gets the new hosts too. It starts from its written plan, so that changes."""
+    if not (queued := intent.queued):
+        return intent
+    placed, written = (
+        moved(replace(queued, plan=plan), {}, left, replaces=True).plan
+        for plan in (queued.plan, queued.written)
+    )
+    return replace(intent, queued=replace(queued, plan=placed, written=written))
 
 
 def _with_good(intent: Intent, good: Target) -> Intent:

@@ -503,7 +503,8 @@ class State(Struct):
         live = self.live[ring.id.generation]
         live.target = moved(live.target)
         live.load = replace(live.load, plan=moved(replace(live.target, plan=live.load.plan)).plan)
-        self._intend(ring.lineage, intents.edit(self.intent(ring), moved))
+        intent = intents.edit(self.intent(ring), moved)
+        self._intend(ring.lineage, intents.after_replace(intent, left) if replaces else intent)
 
     def _retire_placements(self, move: Move) -> None:
         live = self.live.get(move.generation)

@@ -15,7 +15,15 @@ import msgspec
 
 from ringserve import __version__
 from ringserve.client.control import Control
-from ringserve.client.https import HOLD_S, OPERATIONS, ControlError, Error, Operation, Problem
+from ringserve.client.https import (
+    AGE_HEADER,
+    HOLD_S,
+    OPERATIONS,
+    ControlError,
+    Error,
+    Operation,
+    Problem,
+)
 from ringserve.client.link import LoaderLink, NoLoaderError, RefusedError
 from ringserve.gateway.web.connection import Exchange
 from ringserve.loader.monitor import tokens
@@ -154,7 +162,11 @@ class Api:
         most = 1 if self._waiting.total() >= MAX_WAITING else MAX_CALLS
         if self._waiting[caller] >= most + _spare_calls(operation):
             raise ControlError(429, "too_many_calls", f"a token may have {most} at once just now")
-        call = self._call(operation, fields, (caller, digest), is_keyed=bool(key))
+        age_ms = exchange.headers.get(AGE_HEADER.lower().encode(), b"0")
+        if not (age_ms.isdigit() and len(age_ms) <= 12):
+            raise RingserveError(f"{AGE_HEADER} takes a whole number of milliseconds")
+        began_at = clock.now() - int(age_ms) / 1000
+        call = self._call(operation, fields, (caller, digest), began_at, is_keyed=bool(key))
         call.asked_at = clock.now()
         self._waiting[caller] += 1
         try:
@@ -172,6 +184,7 @@ class Api:
         operation: Operation,
         fields: dict[str, Any],
         name: tuple[str, bytes],
+        began_at: float,
         *,
         is_keyed: bool,
     ) -> Call:
@@ -192,6 +205,7 @@ class Api:
             change_id = int.from_bytes(digest[:7]) + 1 if is_keyed else 0
             self._calls[name] = call = Call(self._identity, caller, change_id)
             call.is_of_one_model = bool(self._grants[caller].model)
+            call.began_at = began_at
             call.begin(operation, fields)
         return self._calls[name]
 

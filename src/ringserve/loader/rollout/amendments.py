@@ -10,7 +10,7 @@ from ringserve.loader.journal import intent as intents
 from ringserve.loader.journal.live import LiveLoad
 from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review, listed, placement_s
-from ringserve.loader.rollout import following, loads, preflight
+from ringserve.loader.rollout import following, loads, order, preflight
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Progress, Saved
@@ -82,6 +82,9 @@ def amend(
     moving = [(ring, hosts) for ring, hosts in kept if ring.ring.stage_hosts != hosts]
     changed = bool(moving)
     if not begun:
+        choices: list[order.Choice] = [] if request.only_folder else ["plan"]
+        undoes: list[order.Choice] = [*choices, "hosts"] if moving else choices
+        order.check(review, review.state.intent(live), request, *undoes)
         for ring, hosts in moving:
             placements.check_new_hosts(review, ring, hosts)
         for ring, hosts in kept:
@@ -89,6 +92,8 @@ def amend(
         changed |= _change_all_but_hosts(review, request, live, plan)
         for ring, hosts in moving:
             placements.begin(review, request, ring, hosts)
+        if not live.held:
+            order.note(review, live.lineage, request, *choices)
         standbys.readmit(review, plan)
         if request.private_url:
             review.private_urls[plan.model] = request.private_url

@@ -66,7 +66,7 @@ def _save(review: Review, request: operator.Save) -> Saved | Progress:
     if not request.force and (undone := undoes(state, lineage, plan, request.share)):
         raise RingserveError(f"this load would {undone}; pass --force to do that")
     intent = state.intents.get(lineage) or ways_back.inherited(state, plan.name)
-    order.check(review, intent, asked)
+    order.check_save(review, intent, asked)
     if request.share is not None and (progress := _await_rest(review, lineage, request)):
         return progress
     if _is_ahead_of_the_clock(review):
@@ -81,8 +81,10 @@ def _save(review: Review, request: operator.Save) -> Saved | Progress:
     if request.share is not None:
         intent = intents.hold(intent, target, request.share)
     else:
-        weights = asked.follows == "plan" or not _has_weights(state, intent, request.pin)
-        intent = order.noted(review, intent, request.age_s, weights=weights)
+        choices: list[order.Choice] = [] if asked.follows == "plan" else ["plan"]
+        if not (choices and _has_weights(state, intent, request.pin)):
+            choices.append("weights")
+        intent = order.noted(review, intent, request.age_s, *choices)
         intent = (intents.load_next if request.next else intents.load)(intent, target)
     _supersede(review, lineage, intent, number)
     _keep_drains(review, lineage, plan.name)
@@ -232,7 +234,9 @@ def _join(review: Review, request: operator.Save, live: LiveLoad) -> Saved:
     if live.held and request.share is not None:
         _set_share(review, request, live, request.share)
     else:
-        _note_order(review, live, request.age_s)
+        order.note(review, live.lineage, request, "weights")
+        if request.follows != "plan":
+            order.note(review, live.lineage, request, "plan")
     intent = review.state.intent(live)
     if intent.queued and not request.next:  # Asked for again, it is to wait no longer.
         plan, _ = placements.as_placed(review, live.lineage, intent.queued.written)
@@ -240,10 +244,6 @@ def _join(review: Review, request: operator.Save, live: LiveLoad) -> Saved:
         _supersede(review, live.lineage, intents.load(intent, target), live.generation)
     _note_join(review, request, live)
     return Saved(live.generation, joined=True)
-
-
-def _note_order(review: Review, live: LiveLoad, age_s: float = 0) -> None:
-    review.journal.intend(live.lineage, order.noted(review, review.state.intent(live), age_s))
 
 
 def _note_join(review: Review, request: Change, live: LiveLoad) -> None:
@@ -330,10 +330,11 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
         live = state.live[intent.good.generation]
         if request.if_generation != live.load.follows:
             models.guard(state, request, lineage)
-        _note_order(review, live)
+        order.note(review, lineage, request, "weights")
         _note_join(review, request, live)
         return replace(saved_as, generation=live.generation, joined=True)
     models.guard(state, request, lineage)
+    order.check(review, intent, request, "weights")
     pin = renewed(earlier.load.pin)
     _check_rollback(state, lineage, target.plan, pin)
     if _is_ahead_of_the_clock(review):
@@ -345,7 +346,8 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
         review, replace(request, reason=reason), lineage, target, request.load_id, pin,
         rolls_back=origin.generation, notes=notes, label=earlier.load.label,
     )  # fmt: skip
-    _supersede(review, lineage, order.noted(review, intents.roll_back(intent, target)), number)
+    intent = order.noted(review, intents.roll_back(intent, target), request.age_s, "weights")
+    _supersede(review, lineage, intent, number)
     _keep_drains(review, lineage, target.plan.name)
     return replace(saved_as, warnings=placements.stranded_answers(review, lineage, target.plan))
 
@@ -480,7 +482,8 @@ def promote(review: Review, request: operator.Promote) -> Saved | Progress:
                 raise RingserveError(f"{ring.id} stays held: {verdict.problem}")
             if verdict.problem:
                 return Progress(f"{ring.id}: {verdict.problem}")
-        review.journal.intend(live.lineage, order.noted(review, intents.promote(intent)))
+        intent = order.noted(review, intents.promote(intent), request.age_s, "weights")
+        review.journal.intend(live.lineage, intent)
         note(review, request, "promote", live.generation)
     try_again(review, live, changed=was_held)
     return Saved(live.generation)
@@ -534,6 +537,8 @@ def retire(review: Review, generation: int) -> None:
             if each.generation != generation and each not in intent.wanted():
                 outcome = f"{UNLOADED} with generation {generation}"
                 review.journal.write(records.LoadStopped(each.generation, outcome))
+        if intent.want != state.intents[lineage].want:
+            intent = order.noted(review, intent, 0, "weights")
         review.journal.intend(lineage, intent)
     review.journal.retire_generations(generation, generation)
 

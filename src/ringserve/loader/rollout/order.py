@@ -1,40 +1,61 @@
-"""Keeps a model's loads in the order in which they were asked for.
+"""Keeps a model's changes in the order in which they were asked for.
 
-A call reads its weights before it reaches the loader, so a slow one can arrive after a later one.
-It says how long ago it began, and is refused if a call that began later has taken effect.
+A call may read weights, or wait for a loader, before it arrives. So a slow one can come after a
+later one. It says how long ago it began, and is refused if it would undo a call that began later.
 """
+
+from typing import Literal
 
 from msgspec.structs import replace
 
 from ringserve.loader.journal.intent import Asked, Intent
 from ringserve.loader.review import Review
-from ringserve.protocol.operator import Save
+from ringserve.protocol.operator import Change, Save
 from ringserve.system.errors import RingserveError
 
+Choice = Literal["weights", "plan", "hosts"]
 
-def check(review: Review, intent: Intent, request: Save) -> None:
-    """A canary replaces nothing, and a later change of the plan alone overtakes no weights."""
-    asked = _asked(review, intent)
-    latest = asked.weights_at if request.follows == "plan" else asked.any_at
-    may_force = request.follows != "plan"
-    is_exempt = request.share is not None or (may_force and request.force)
-    if _began_at(review, request.age_s) < latest and not is_exempt:
-        cure = "load it again if it is still wanted" + ", with --force" * may_force
-        raise RingserveError(
-            f"a later call has loaded or rolled back {request.plan.name} while these weights were "
-            f"being read, so nothing was changed; {cure}"
+
+def check(
+    review: Review, intent: Intent, request: Change, *choices: Choice, cure: str = ""
+) -> None:
+    """Refuse a request that makes these choices, if a later call has made one of them."""
+    latest = _asked(review, intent).at
+    for choice in choices:
+        if _began_at(review, request.age_s) < latest.get(choice, 0):
+            raise RingserveError(
+                f"a later call has changed the model's {choice} since this one began, so nothing "
+                f"was changed; ask again if this is still wanted{cure}"
+            )
+
+
+def check_save(review: Review, intent: Intent, request: Save) -> None:
+    """A canary replaces nothing, and a load of weights alone takes any plan."""
+    if request.share is not None:
+        return
+    if request.follows == "plan":
+        check(review, intent, request, "weights")
+    elif not request.force:
+        choices: list[Choice] = (
+            ["weights", "plan"] if request.follows else ["weights", "plan", "hosts"]
         )
+        check(review, intent, request, *choices, cure=", or pass --force")
 
 
-def noted(review: Review, intent: Intent, age_s: float = 0, *, weights: bool = True) -> Intent:
-    """The intent, once the open request has taken effect. It has chosen `weights`, or a plan."""
-    before, at = _asked(review, intent), _began_at(review, age_s)
-    weights_at = max(before.weights_at, at) if weights else before.weights_at
-    return replace(intent, asked=Asked(review.journal.term, weights_at, max(before.any_at, at)))
+def noted(review: Review, intent: Intent, age_s: float, *choices: Choice) -> Intent:
+    """The intent, once the open request has made these choices."""
+    latest, at = _asked(review, intent).at, _began_at(review, age_s)
+    latest |= {choice: max(latest.get(choice, 0), at) for choice in choices}
+    return replace(intent, asked=Asked(review.journal.term, tuple(sorted(latest.items()))))
+
+
+def note(review: Review, lineage: int, request: Change, *choices: Choice) -> None:
+    intent = review.state.intents[lineage]
+    review.journal.intend(lineage, noted(review, intent, request.age_s, *choices))
 
 
 def _began_at(review: Review, age_s: float) -> float:
-    return _unix_time(review, review.asked_at - age_s)
+    return review.asked_at - age_s + review.unix_offset
 
 
 def _asked(review: Review, intent: Intent) -> Asked:
@@ -42,9 +63,5 @@ def _asked(review: Review, intent: Intent) -> Asked:
     asked = intent.asked
     if asked.term == review.journal.term:
         return asked
-    began_at = _unix_time(review, review.started_at)
-    return Asked(asked.term, min(asked.weights_at, began_at), min(asked.any_at, began_at))
-
-
-def _unix_time(review: Review, at: float) -> float:
-    return at + review.unix_offset
+    began_at = review.started_at + review.unix_offset
+    return Asked(asked.term, tuple((choice, min(at, began_at)) for choice, at in asked.choices))

@@ -152,4 +152,4 @@ def inherited(state: State, name: str) -> Intent:
     """The first intent of a model that is loaded again. It can still roll back to what it had."""
     ended = state.intents.get(models.known(state).get(name, 0), Intent())
     previous = _previous(state, ended)
-    return Intent(previous=previous, layout=ended.layout if previous else None)
+    return Intent(previous=previous, layout=ended.layout if previous else None, asked=ended.asked)
