@@ -2,6 +2,9 @@
 
 Each of these was tried again for 0.15.0. Each has a test in `tests/known/test_loads_and_weights.py` that is expected to fail.
 
+An independent reviewer, a model, accepted three of these arguments: the half-overwritten folder, the lost gateway and the swap. The others
+are open bugs. That includes the file that changes under the same validator, which 0.10.0 refused.
+
 ## A half-overwritten folder with no manifest
 
 Take a folder in which one shard, or only `config.json`, is new. An upload that died leaves those bytes. So does a publisher who
@@ -43,3 +46,8 @@ A standby needs every layer, so it comes first in each chain, and the source sen
 A host could time one piece from the source, and keep to the faster way. But a sound standby of twelve stages also feeds each host at a twelfth
 of its rate, so every host would always turn to the source. Telling the two apart needs the standby's whole rate, which no message has yet.
 For now the progress names the host that the others fetch through.
+
+## A folder that only a standby loader has
+
+Any loader serves the control API, and reads a call's folder on its own machine. But nodes ask only the leader for bytes, so such a load is
+saved and then fails, with a message that says where they looked. The standby could supply the bytes, or forward the call. Neither was tried.

@@ -9,7 +9,7 @@ from ringserve.backends.folder import WEIGHTS
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.values import PlanError
 from ringserve.protocol.weights import Route, Share
-from ringserve.weights.choices import Choices, Search, Supplier
+from ringserve.weights.choices import Choices, Miss, Search, Supplier
 from ringserve.weights.pinning import read_plan
 from tests.backends.models import tiny_model
 from tests.known.marks import given, known
@@ -96,3 +96,13 @@ def test_a_host_turns_to_the_source_if_the_standby_ahead_of_it_is_very_slow():
     for second in range(3600):
         choices.fed(first, spare, second)
     assert choices.next_supplier(Search(last), 3600) != spare
+
+
+@known("of the loaders, nodes ask only the leader for weights")
+def test_a_folder_that_only_a_standby_loader_has_can_be_fetched():
+    pin = pin_of("a")
+    choices = Choices(Share(1, "/models/a", pin, frozenset(range(pin.layers))))
+    search = Search(pin.inventory.pieces[0])
+    given((leader := choices.next_supplier(search, 0)) == Supplier("loader"))
+    choices.missed(search, leader, Miss.LACKS, "", 0, 0)
+    assert choices.next_supplier(search, 0)
