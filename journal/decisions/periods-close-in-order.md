@@ -25,9 +25,8 @@ The price is availability. With a host lost, no export is complete until the hos
   outside the accepted gaps of the node that knew. Two groupings must agree, and cached tokens must fit in the prompt. That took 2% of a profiled run.
 - My first guess was that this would find the bug by itself. With both rules weakened, 150 runs passed: few rings have one host, and few runs last until a
   standby has taken over. With 12 such rings that lose their host in mid-answer, 3 runs caught the early close. With both weakened, 2 caught the cached count.
-- It did find that a written-off gateway may go on serving with its ring, in no gap. Accepting a gap is the operator's word that reports should not wait
-  for that node, and a day's lease would otherwise put a gap in every report. Its work is billed when its log comes. The manual now says so,
-  and the simulator counts it under `limit:`.
+- It did find that [a written-off gateway may go on serving in no gap](../bugs/usage/work-after-a-write-off-is-in-no-gap.md). That is open, and the simulator counts it
+  under `known issue:`.
 - **The record** of a real cluster has random exports, which must be whole and never change.
 - **Twelve ledgers that 0.14.0 wrote** gave 1,519 final exports byte for byte, before and after every request was resent. They had about 50 requests each with more
   cached tokens than prompt, and tokens that had moved between tiers. One is in the tests.

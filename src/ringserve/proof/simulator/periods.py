@@ -2,7 +2,7 @@
 
 A fact is dated between its attempt's beginning and its own time. So a complete period must have all
 work that both began and happened in it, unless it lists an accepted gap of every node that knew.
-Accepting a run's gap also writes off what it does until it is heard again, which is billed later.
+A known issue is counted and passed over: no gap covers what a run does after it is written off.
 """
 
 import math
@@ -130,7 +130,7 @@ class Periods:
         if not is_inside or query.generation not in (None, work.key[1]):
             return False
         if any(since <= work.at <= until for since, until in self._written_off.get(work.run, ())):
-            self._world.reached["limit: work of a run that was written off"] += 1
+            self._world.reached["known issue: work of a run that was written off"] += 1
             return False
         return not any(
             gap.since <= work.at and work.at - self._slow_s <= gap.until
