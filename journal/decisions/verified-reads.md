@@ -31,12 +31,14 @@ So the layer reads, writes and syncs with `os`, and gathers neighbouring writes.
 
 A rollback journal syncs four times for each commit. So the table of keys keeps one transaction open, and commits every 10 s or 8,192 keys. The log has the rest.
 
-A crash in mid-commit together with damage to the journal can still leave a wrong file with valid checksums. That takes two faults within one commit.
+A crash in mid-commit together with damage to the journal can still leave a wrong file with valid checksums. That takes two faults within one commit, and is an open bug.
+Rebuilding after every crash in mid-commit would end it, but a large ledger would then often take minutes after a kill. A synced checksum of the journal is the fix to try.
 
 ## On real processes
 
 A sweep damaged one file at a time, of a running, killed or stopped node, and compared a final export, old keys and `history` each time.
-On the default store, all 25 rounds answered as before with no operator. Three copies were set aside, and caches were rebuilt eight times.
+All rounds answered as before with no operator: 25 on the default store, 16 on etcd and 11 on PostgreSQL, whose own files were not damaged. Four copies were set aside,
+caches were rebuilt 18 times, and one member joined anew. The first 25 ran with `cksumvfs`.
 
 A log of 2 GiB was run once, on four busy cores. A restart took 0.04 s, a whole check 12 s without its pauses, and copying it to an empty loader 104 s.
 That showed that `unload` waited for the copy, so a start of over 10 s now counts as an [outage](giving-way.md).

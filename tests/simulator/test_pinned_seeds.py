@@ -48,7 +48,8 @@ def test_a_recovery_that_comes_back_with_an_old_copy_makes_no_store_sound(tmp_pa
     assert not simulate(897590172586, write_models(tmp_path)).failure
 
 
-def test_a_new_leader_asks_a_standby_loader_for_its_unloads(tmp_path):
+def test_the_seed_that_once_delayed_an_unload_passes(tmp_path):
+    """Its course has since changed, so it no longer shows that. `test_holders_away` does."""
     assert not simulate(166946360518, write_models(tmp_path)).failure
 
 

@@ -192,7 +192,9 @@ class Leadership:
             fleet.store_problems, fleet.holders = tuple(store.problems()), store.holders()
             if self.outage:
                 text = f"no loader leads, and only `unload` works: {self.outage.why}"
-                fleet.store_problems += (Problem("store_down", text),)
+                # Each failed try awaits the holders for a moment, though none need be away.
+                others = (each for each in fleet.store_problems if each.kind != "awaiting_copies")
+                fleet.store_problems = *others, Problem("store_down", text)
             fleet.awaited_copies, fleet.doubted_holders = store.awaited(), store.doubted()
             self.core.tick(clock.now())
             self._obey()
