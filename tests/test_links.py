@@ -37,3 +37,19 @@ def test_the_index_lists_every_page_of_the_manual():
     listed = {target for target, _ in links(ROOT / "docs/README.md")}
     pages = {page.resolve() for page in ROOT.glob("docs/**/*.md") if page.name != "README.md"}
     assert pages and pages <= listed
+
+
+def test_each_known_issue_names_a_test_that_is_expected_to_fail():
+    named = re.findall(r"`(test_\w+)`", (ROOT / "README.md").read_text())
+    tests = [
+        part
+        for path in ROOT.glob("tests/**/test_*.py")
+        for part in path.read_text().split("\n\n\n")
+    ]
+    marked = [part.partition("def test_") for part in tests]
+    failing = {
+        f"test_{rest.partition('(')[0]}"
+        for marks, _, rest in marked
+        if re.search(r"xfail|known\w*\(", marks)
+    }
+    assert named and not set(named) - failing

@@ -2,7 +2,7 @@
 
 One entry for each bug that was worked on up to 0.7.0, and for 0.9.0: who found it, its cause, its fix and its test. The older
 ones are from before [the intent](../decisions/intent.md) and [marks](../decisions/marks.md), so some name code and tests that have gone.
-"Open" in an entry means open at that time. The manual lists [those that are open now](../../docs/reference/known-issues.md),
+"Open" in an entry means open at that time. The manual lists [those that are open now](../../README.md#known-issues),
 and not all of those have an entry.
 
 ## Loads, rollbacks, canaries and drains

@@ -55,7 +55,7 @@ The last six came after the excuse for numbers had gone. These four were traced 
 | 213763405873 | A snapshot had an unload among its unconfirmed records. The simulator took it for lost, and blamed the loader for obeying it | The simulator's error, mended |
 
 The second showed that a node which ran on proves little, since it may have missed the save. A lone store now needs most copy holders to have run on.
-That leaves the replicated store, which has no holders, and disks that go back under running holders. This is a [known issue](../../docs/reference/known-issues.md),
+That leaves the replicated store, which has no holders, and disks that go back under running holders. This is a [known issue](../../README.md#known-issues),
 and the checker does not excuse it. Numbering every new term from the clock would end it, but every restart of a loader would then make the numbers jump.
 
 ### After 0.11.0

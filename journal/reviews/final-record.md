@@ -90,7 +90,7 @@ Their records pass under the corrected judge.
 |---|---|---|
 | 1 | **A sound host was called slow, and replaced.** The loader priced a stage's probe without its knee, and the host's baseline had the knee. A host was called sick in 11 of 33 short runs, and replaced in 4. No rule convicts that. It showed in the records' `status` and `history` | [Fixed](../bugs/hosts/a-knee-passed-for-slowness.md) in `2bc46d3a`. In 82 short runs since, `status` called a host slow in two, and one was replaced in a third. Those cores were crowded, and the cause was not traced |
 | 2 | Once a rollback serves, every older generation refuses resumed streams, also the one whose weights it returns to. Four streams that lost their gateway ended so, with an explicit error | By design. The manual had named only the rejected generation, and `44a4f027` corrects it |
-| 3 | In an overload with a reload, on eight cores that three to seven other clusters shared, 142 streams got their 200 after 40 s and then `overloaded`, with no token | A [known issue](../../docs/reference/known-issues.md#delays). The refusal is explicit, so promise 4 holds, but the judge convicts it |
+| 3 | In an overload with a reload, on eight cores that three to seven other clusters shared, 142 streams got their 200 after 40 s and then `overloaded`, with no token | A [known issue](../../README.md#known-issues#delays). The refusal is explicit, so promise 4 holds, but the judge convicts it |
 | 4 | On a crowded machine, `status` can show `link_slow` or `stage_slow` for some seconds on a new and nearly idle ring | Not changed. Both pass by themselves |
 
 ## Where the judge was wrong

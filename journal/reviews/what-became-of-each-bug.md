@@ -1,7 +1,7 @@
 # What became of each bug
 
 A model that wrote none of ringserve made this list at 98f99432, from the [bugs' entries](../bugs/README.md), the
-[known issues](../../docs/reference/known-issues.md) and the tests. It checked at c3fd1735 that the tests which those entries name exist, and which are
+[known issues](../../README.md#known-issues) and the tests. It checked at c3fd1735 that the tests which those entries name exist, and which are
 expected to fail. For later fixes it read the entries and the known issues. It reran no find's script, and took out no fix to see its test fail. The model that led the fixing added what followed that commit.
 "Narrowed" means that the rest is open.
 

@@ -1,7 +1,7 @@
 # The testers' finds for 0.9.0
 
 The testers were models that had written none of the code. Each `FINDS.md` gives the bugs, their causes and what each script needs.
-Their ids, such as K72 and F13, are from lists that are not kept here. The manual has [what is still open](../../../docs/reference/known-issues.md).
+Their ids, such as K72 and F13, are from lists that are not kept here. The manual has [what is still open](../../../README.md#known-issues).
 
 `clients`, `core` and `operator` tested 0.8.0, and the `fixes-` folders tested the fixes. The models that made the fixes wrote
 `guards-deploy/rotation-strict.py` and `clients/text-thinking-off-is-ignored.py`, to replace two earlier scripts that were wrong.
