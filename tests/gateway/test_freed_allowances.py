@@ -8,6 +8,8 @@ from ringserve.gateway.allowances import RECOUNT_S
 from ringserve.gateway.api.request import parse
 from ringserve.gateway.grants import Grant
 from ringserve.gateway.requests import Arrival
+from ringserve.head.work import Work
+from ringserve.host.agent.allowances import Allowances
 from ringserve.host.agent.instructions import ToGateway
 from ringserve.protocol.plan.schema import Ring, Stage
 from ringserve.protocol.sessions import (
@@ -52,6 +54,14 @@ def test_a_head_counts_nothing_for_a_gateway_that_has_not_asked():
     leader.heartbeat()
     leader.finish()
     assert not (any(each.tenants for each in leader.take(RingReport)) or leader.take(Freed))
+
+
+def test_a_paused_gateway_s_last_count_does_not_outlast_another_s_word():
+    allowances, work = Allowances(RING), Work(16)
+    allowances.hear(1, {"t": Holdings(2, 0)}, work)
+    assert work.allowance.is_used_up("t", ONE)
+    allowances.hear(2, None, work)
+    assert not work.allowance.is_used_up("t", ONE)
 
 
 def beside_a_canary_on_another_host():

@@ -9,9 +9,11 @@ from msgspec.structs import replace
 from ringserve.gateway.api.streams import Position
 from ringserve.gateway.grants import BURST_S, Grant
 from ringserve.gateway.instructions import Placed
+from ringserve.gateway.resuming import is_true_resume
 from ringserve.proof.local import wait_for
 from ringserve.protocol.control import Current, GatewayStatus
 from ringserve.protocol.rates import Debts
+from ringserve.protocol.sessions import Cancel
 from tests.faults.scenario import EAST, listens
 from tests.gateway.rig import END, SERVING, Client, Rig, begun, load
 
@@ -170,6 +172,32 @@ def test_a_tenant_s_flex_queue_leaves_some_of_its_rate_to_its_other_requests():
         rig.wait(20)
         assert not rig.ask(grant=SLOW).error
     assert 0 < sum(each.flex for each in rig.opens) < 50
+
+
+def test_flex_work_leaves_a_head_s_queue_while_its_tenant_is_far_ahead_and_counts_once():
+    rig = Rig(load(1, a=SERVING))
+    clients = [rig.ask(grant=SLOW, service_tier="flex") for _ in range(3)]
+    first, *queued = rig.opens
+    for index in range(50):
+        rig.give(first, index, finish=END * (index == 49))
+    rig.wait(20)
+    assert {each.session for each in rig.sent[Cancel]} == {each.session for each in queued}
+    assert len(rig.opens) == 3
+    rig.wait(20)
+    assert [each.request for each in rig.opens[3:]] == [each.request for each in queued]
+    assert reported(rig) == 50 + sum(len(each.tokens) // 4 for each in (first, *queued))
+    assert not any(each.error for each in clients)
+
+
+def test_a_resume_is_known_to_be_true_after_its_ring_has_moved():
+    before, after = Rig(load(1, a=SERVING)), Rig()
+    client, _ = begun(before)
+    request = before.core.roster.requests[1]
+    position = Position(client.heading.id, 0, before.sent[Placed][0].ring, 2, 2, 0)
+    request.arrival = replace(request.arrival, position=position)
+    moved = load(1, a=SERVING)
+    after.assign(replace(moved, load=replace(moved.load, placements={"a": 2})))
+    assert is_true_resume(after.core.rings, request)
 
 
 def test_gateways_share_a_rate_and_list_only_a_key_s_models(cluster):

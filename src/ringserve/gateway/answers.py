@@ -330,10 +330,10 @@ class Answers:
                 if request.must_bind:  # Another gateway may have bound its key meanwhile.
                     request.key_state = KeyState.UNKNOWN
                 self._start_over(now, request)
-            elif _awaits_old_limits(request):
+            elif self.placer.must_take_back(now, request):
                 self._roster.start_over(request)
                 request.held = True
-                self._roster.move(request, State.NEEDS_RING)  # The next tick sends it again.
+                self._roster.move(request, State.NEEDS_RING)  # A tick sends it again.
 
     def _start_over(self, now: float, request: Request) -> None:
         """Its session or its tokens would keep the old ring's drain open."""
@@ -394,12 +394,6 @@ class Answers:
         by_token = () if request.arrival.ask.stream else tuple(draft.unsent)
         self._out.append(Text(client, "".join(draft.unsent), made, draft.finish, notes, by_token))
         draft.unsent.clear()
-
-
-def _awaits_old_limits(request: Request) -> bool:
-    """A head learns a tenant's limits only from new sessions, and flex work may wait there long."""
-    is_queued = request.is_flex and request.state is State.RUNNING and not request.has_started
-    return is_queued and not request.made and request.told_share != request.grant.share
 
 
 def _leaves_drain(now: float, request: Request, router: Router) -> bool:

@@ -39,8 +39,16 @@ INLINE_BURST = 8 * INLINE_SIZE
 """So is all beyond this many characters, when a ring comes up for many requests at once."""
 FLEX_BURST = 512
 """So many waiting flex requests start in one turn, and the others at the next ticks."""
+TAKE_BACK_S = FLEX_BURST_S / 2
+"""Flex work leaves a head's queue once it would wait this long for its rate. With no margin, a
+queue would go to and fro with every answer."""
 MESSAGE_SIZE = 64
 """A chat template makes each message cost about as much as this many characters more."""
+
+
+def _order(request: Request) -> tuple[float, ...]:
+    """Streams that have begun go first, and of those the ones that are cheapest to replay."""
+    return not request.made, request.rows, request.arrived_at if request.is_flex else 0
 
 
 class Placer:
@@ -97,8 +105,7 @@ class Placer:
         starts = 0
         self._inline_left = INLINE_BURST
         self._releases.recount()
-        # Streams that have begun go first, and of those the ones that are cheapest to replay.
-        for request in sorted(self.roster.waiting.values(), key=lambda r: (not r.made, r.rows)):
+        for request in sorted(self.roster.waiting.values(), key=_order):
             line = self._line_of(now, request)
             if line and (line in full or starts >= FLEX_BURST):
                 if request.await_room(now) is not request.state:
@@ -243,11 +250,23 @@ class Placer:
         sealed = sealed_nonce(self._rings.cluster_id, request, load)
         return request.nonce != sealed and not is_true_resume(self._rings, request)
 
+    def must_take_back(self, now: float, request: Request) -> bool:
+        """Whether flex work that waits at a head must be sent again, now or later.
+
+        A head learns a tenant's limits only from new sessions, and knows nothing of its rate.
+        """
+        if request.state is not State.RUNNING or not request.is_unread_flex:
+            return False
+        is_far_ahead = self._rate_wait_s(now, request) > TAKE_BACK_S
+        return is_far_ahead or request.told_share != request.grant.share
+
     def _rate_wait_s(self, now: float, request: Request) -> float:
-        if request.session:
+        if request.session and (request.origin or not request.is_unread_flex):
             return 0
         leaves_room = request.is_flex and not request.grant.flex
         burst_s = 2 * BURST_S if request.origin else FLEX_BURST_S if leaves_room else BURST_S
+        if rate := request.grant.tokens_per_minute:  # It does not wait for its own prompt.
+            burst_s += 60 * request.counted_tokens / rate
         return self.roster.rates.wait_s(now, request.arrival.tenant, request.grant, burst_s=burst_s)
 
     def _seal(self, request: Request, generation: Generation) -> bool:
@@ -330,6 +349,7 @@ class Placer:
             request.cached_on.fled[client] = request.made
         is_holder = ring is holder(self._rings, request)
         if not (request.session or is_true_resume(self._rings, request)):
+            request.counted_tokens = request.rows
             self.roster.rates.count(request.arrival.tenant, request.grant, request.rows)
         request.note_session(now, ring, self._random.randrange(1, 1 << 63))
         request.began = request.began or self.births.arrived_at(request)

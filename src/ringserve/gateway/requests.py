@@ -179,6 +179,8 @@ class Request:
     has_started: bool = False
     elsewhere: Holdings = field(default_factory=Holdings)
     """What its last head was told that its tenant holds under other heads."""
+    counted_tokens: int = 0
+    """What its prompt has counted against its tenant's rate."""
     told_share: Share | None = None
     """The limits that its last head was told."""
     offered_at: float = 0
@@ -365,6 +367,11 @@ class Request:
     @property
     def is_flex(self) -> bool:
         return self.arrival.ask.flex
+
+    @property
+    def is_unread_flex(self) -> bool:
+        """Whether it is flex work of which no row is known to have run."""
+        return self.is_flex and not (self.has_started or self.made)
 
     @property
     def must_bind(self) -> bool:

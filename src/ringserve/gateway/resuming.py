@@ -7,6 +7,7 @@ already. If it holds nothing, the request is routed as any resend is, and comput
 from hashlib import blake2b
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from ringserve.gateway.requests import Draft, Request
 from ringserve.gateway.rings import Rings, RingView
@@ -38,7 +39,8 @@ def is_true_resume(rings: Rings, request: Request) -> bool:
     generation = position and rings.generations.get(position.completion.generation)
     if not (position and generation):
         return False
-    placements = *(view.id for view in generation.rings), *generation.broken
+    known = *(view.id for view in generation.rings), *generation.broken
+    placements = {replace(ring, placement=n) for ring in known for n in range(ring.placement + 1)}
     return any(position.ring == mark_of(rings, ring, request) for ring in placements)
 
 

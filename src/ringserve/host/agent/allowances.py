@@ -18,19 +18,20 @@ from ringserve.rows import BLOCK_ROWS
 class Allowances:
     def __init__(self, ring: RingId) -> None:
         self._ring = ring
-        self._asking: dict[int, dict[str, Holdings]] = {}
-        """By gateway, the last to speak last: what it said is held elsewhere."""
+        self._asking: dict[int, None] = {}
+        """The gateways that know of a head on another host."""
         self._told: dict[int, tuple[str, int, Holdings]] = {}
         """The ordinary sessions of the last report, less those that have ended since."""
         self._held = defaultdict[str, dict[int, Holdings]](lambda: defaultdict(Holdings))
         """Their sums, by tenant and gateway."""
 
     def hear(self, gateway: int, elsewhere: dict[str, Holdings] | None, work: Work | None) -> None:
+        """The newest word counts, since any other may be a paused gateway's last."""
         self._asking.pop(gateway, None)
         if elsewhere is not None:
-            self._asking[gateway] = elsewhere
+            self._asking[gateway] = None
         if work:
-            work.allowance.elsewhere = next(reversed(self._asking.values()), {})
+            work.allowance.elsewhere = elsewhere or {}
 
     def reports(
         self, news: RingReport, gateways: Iterable[int], work: Work | None
