@@ -40,6 +40,9 @@ def test_a_canary_gives_a_tenant_no_second_allowance(cluster, hosts):
     new = cluster.load(canary, "--hold", "25%").generation
     with ExitStack() as streams:
         got = {key: [keep(key, 1), keep(key, new)] for key in ("few", "small", "any")}
-        for key in ("few", "small"):  # Another gateway learns of them from the head's next report.
-            wait_for(lambda key=key: is_refused(key), "a refusal through the other gateway")
+        for key in ("few", "small"):
+            if hosts == "h1 h2":
+                assert is_refused(key), "through the other gateway"
+            else:  # That gateway learns of the other head's sessions from its next report.
+                wait_for(lambda key=key: is_refused(key), "a refusal through the other gateway")
     assert got == {"few": [200, 429], "small": [200, 429], "any": [200, 200]}

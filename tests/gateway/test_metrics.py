@@ -142,6 +142,8 @@ def test_a_page_has_the_most_recent_tenants_and_loses_no_count():
     assert refusals("t0") == {("overloaded", "t0"): 1}
     rig.core.tally.refused(0, 0, "t0", error)
     assert refusals()["overloaded", "t0"] == 2
+    omitted = samples(metrics.render(rig.core, 0, 0, None), "ringserve_gateway_tenants_omitted")
+    assert omitted == {(): 2 * metrics.MAX_TENANTS}
 
 
 def test_scrapes_wait_for_the_loop_s_next_turn_once_this_one_is_long(monkeypatch):

@@ -58,6 +58,14 @@ def test_an_answer_that_is_under_way_goes_on_even_through_a_replay(later, code):
     assert client.finish and rig.ask(grant=key).code == code
 
 
+def test_work_that_names_a_held_generation_is_taken_back_once_its_key_may_not():
+    rig = Rig(load(1, a=SERVING), load(2, share=0.0, b=SERVING))
+    client = rig.ask(grant=(key := Mock(return_value=Grant())), generation=2, **FLEX)
+    key.return_value = Grant(canaries=False)
+    rig.wait(0.5)
+    assert rig.opens and client.code == "permission_denied"
+
+
 def test_waiting_work_starts_under_its_tenant_s_new_limits():
     rig, key = Rig(load(1, a=SERVING)), Mock(return_value=Grant(tokens_per_minute=1))
     for _ in range(3):

@@ -16,4 +16,4 @@ Prometheus would store them all for each gateway.
 
 **Tests.** `test_a_page_has_the_most_recent_tenants_and_loses_no_count` and `test_scrapes_wait_for_the_loop_s_next_turn_once_this_one_is_long`. The script passes.
 
-**Cost.** If over 1,000 tenants are active between two scrapes, a sum over tenants' series is too low. The models' series and `usage` have the totals.
+**Cost.** If over 1,000 tenants are active between two scrapes, a sum over tenants' series is too low, and a tenant's last counts may never show. The gauge `tenants_omitted` says when that can be. The models' series and `usage` have the totals.

@@ -34,12 +34,13 @@ class Grant(Struct, frozen=True):
     def allows(self, model: str) -> bool:
         return self.models is None or model in self.models
 
-    def check(self, generation: Generation, *, is_named: bool) -> None:
+    def refusal(self, generation: Generation, *, is_named: bool) -> ApiError | None:
         if not self.allows(generation.model):
-            raise forbidden_model()
+            return forbidden_model()
         if is_named and generation.is_canary and not self.canaries:
             text = f"generation {generation.number} is held; only a key with `canaries` may name it"
-            raise ApiError("permission_denied", text, param="Ringserve-Generation")
+            return ApiError("permission_denied", text, param="Ringserve-Generation")
+        return None
 
 
 Credential = Callable[[], Grant | None]

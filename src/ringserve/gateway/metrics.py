@@ -150,6 +150,8 @@ class _Lines:
         yield family(Counters, f"{OWN}_refusals", text, ["tenant", "code"], refusals)
         tiers = {(name, tier): own for name, each in shown for tier, own in each.tiers.items()}
         yield from _families(f"{OWN}_tenant_", TENANT_FIELDS, ["tenant", "tier"], tiers)
+        omitted = {(): len(tallies) - len(shown)} if only is None else {}
+        yield family(Gauges, f"{OWN}_tenants_omitted", "Tenants with no lines here.", [], omitted)
 
     def generations(self) -> Iterator[Metric]:
         name, by = f"{OWN}_generation_", ["generation"]

@@ -94,8 +94,10 @@ class Placer:
             return None
         if grant is None:
             return revoked_key()
-        draft = request.draft
-        model = draft.generation.model if draft else self._router.model_of(request)
+        if draft := request.draft:
+            is_named = bool(request.arrival.generation) and not request.origin
+            return grant.refusal(draft.generation, is_named=is_named)
+        model = self._router.model_of(request)
         is_known = model in self._rings.names or self._rings.of(model)
         return forbidden_model() if is_known and not grant.allows(model) else None
 
@@ -230,7 +232,8 @@ class Placer:
         """False if flex work must wait for its tenant's rate. Any other obstacle is raised."""
         if request.made:
             return True
-        request.grant.check(generation, is_named=self._names(request, generation))
+        if refusal := request.grant.refusal(generation, is_named=self._names(request, generation)):
+            raise refusal
         wait_s = self._rate_wait_s(now, request)
         if wait_s and not request.is_flex:
             text = f"this key may use {request.grant.tokens_per_minute:,} tokens a minute"

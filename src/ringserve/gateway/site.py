@@ -515,7 +515,8 @@ class Site:
             asked_for = _generation(exchange.headers.get(b"ringserve-generation", b""))
             grant = self._grant(exchange)
             generation, tokenizer = self._core.router.tokenizer_for(job.model, asked_for, grant)
-            grant.check(generation, is_named=asked_for is not None)
+            if refusal := grant.refusal(generation, is_named=asked_for is not None):
+                raise refusal
         except ApiError as error:
             done(0, error.with_traceback(None))
             return
