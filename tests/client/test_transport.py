@@ -88,6 +88,18 @@ def test_time_in_which_the_caller_holds_up_its_own_loop_is_no_silence():
     asyncio.run(run())
 
 
+def test_a_connection_may_take_longer_than_a_probe_while_the_gateway_is_alive():
+    async def run():
+        transport = AsyncTransport(["http://gw"])
+        transport._http = httpx2.MockTransport(
+            lambda request: httpx2.Response(200, json=request.extensions["timeout"])
+        )
+        async with httpx2.AsyncClient(transport=transport, timeout=5) as client:
+            return (await client.get("http://any/")).json()["connect"]
+
+    assert asyncio.run(run()) > failover.ASK_S + failover.ANSWER_S
+
+
 def test_no_pool_of_connections_grows_with_the_requests_under_way(monkeypatch):
     under_way, closed, all_sent = Counter(), [], asyncio.Event()
 

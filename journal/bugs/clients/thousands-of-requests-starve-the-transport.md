@@ -18,3 +18,6 @@ HTTPS had not been tried, and `batch` did not catch `SSLError`. `test_a_file_run
 
 **Cost.** None. In one run of each on three shared cores, 12,000 short lines took 26 s and 23 s of CPU, where 0.14.0 took 39 s and 35 s.
 A transport that is given `max_connections` still has one pool.
+
+The library's own limit on connecting still counted the caller's delays, and a later tester, a model, lost up to 76 of 600 HTTPS requests to it on starved cores.
+It is now 30 s and not 6, and `/live` decides. So a request finds a machine dead after 8 s in place of 6. That soak was not run again.

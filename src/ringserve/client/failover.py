@@ -17,7 +17,7 @@ SILENT_S = 10.0
 ASK_S = 2.0
 """How often a gateway's `/live` is asked, while any request waits for its status line."""
 ANSWER_S = 6.0
-"""How long a gateway has to answer that, or to take a connection."""
+"""How long a gateway has to answer that."""
 PATIENCE_S = 30.0
 """No further gateway is tried this long after the first failure. Heads hold a stream no longer."""
 PAUSE_S = 1.0

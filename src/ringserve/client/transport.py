@@ -205,7 +205,8 @@ class _Exchange(httpx2.AsyncByteStream):
             # The caller has been told whose answer this is, so no other may follow.
             headers["ringserve-generation"] = self._told["ringserve-generation"]
             headers.setdefault("idempotency-key", self._told.get("x-request-id", ""))
-        timeout = asked.extensions.get("timeout", {}) | {"connect": failover.ANSWER_S}
+        # This limit counts the caller's own delays, so it is long. `/live` shows a dead gateway.
+        timeout = asked.extensions.get("timeout", {}) | {"connect": failover.PATIENCE_S}
         request = httpx2.Request(
             asked.method,
             self._attempts.url + asked.url.raw_path.decode(),
