@@ -1,6 +1,7 @@
 # Later thinking, rare spellings, and intricate schemas
 
-Three old bugs were looked at again, and none was fixed. These are arguments: no new code was run.
+Three old bugs were looked at again, and none was fixed. These are arguments: no new code was run. A reviewer, a model, accepted only spellings of unbounded length as a limit.
+So all three stay open bugs, each with a fix left to try: a field that hides every block, short exponents, and a refusal past the budget.
 
 ## A second or late block of thinking comes back as content
 

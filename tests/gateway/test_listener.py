@@ -61,7 +61,7 @@ def test_a_connection_that_comes_just_as_the_port_closes_is_refused_and_not_rese
             accept = listener._accept
             client.setblocking(False)
             listener._accept = lambda: (accept(), client.connect_ex(address))
-            listener.close()
+            await listener.shut()
             select.select([client], [client], [])
             return client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
 

@@ -125,6 +125,7 @@ class Https:
                     give_up_at = time.monotonic() + self._patience_s
                     continue
                 if status != 503:
+                    self._answered = at
                     raise ControlError(status, problem.code, problem.message)
                 why = problem.message
             except (OSError, HTTPException, msgspec.DecodeError) as error:

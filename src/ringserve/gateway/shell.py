@@ -210,7 +210,7 @@ class Shell:
     async def _serve_until(self, stop: asyncio.Event, server: Listener) -> None:
         await stop.wait()
         stop.clear()
-        server.close()
+        await server.shut()
         self._core.stop()
         connections = self._site.connections
         log.info("stopping once %d requests have ended", len(self._core.answers.requests))

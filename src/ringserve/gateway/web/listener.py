@@ -8,7 +8,6 @@ import asyncio
 import ctypes
 import socket
 import struct
-import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -37,8 +36,8 @@ class Listener:
         sock.listen(BACKLOG)
         self._watch()
 
-    def close(self) -> None:
-        """The kernel resets the connections that wait, and no balancer tries those again.
+    async def shut(self) -> None:
+        """Close the port. That resets the connections that wait, and no balancer tries them again.
 
         So new ones are first kept out. Each asks again in a second, and is then refused.
         """
@@ -46,7 +45,10 @@ class Listener:
         program = struct.pack("HP", len(_DROP_SYN), ctypes.addressof(code))
         with suppress(OSError):  # Some sandboxes have no filters.
             self._sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
-            time.sleep(HANDSHAKE_S)
+            await asyncio.sleep(HANDSHAKE_S)
+        self.close()
+
+    def close(self) -> None:
         self._accept()
         self._loop.remove_reader(self._sock.fileno())
         self._sock.close()
