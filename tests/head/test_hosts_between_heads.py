@@ -10,6 +10,7 @@ from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import Claim, Heartbeat, Lane
 from tests.head.ring import Pipeline
+from tests.known.marks import known
 from tests.safeguards.moving import draining
 from tests.safeguards.rig import EPOCH, MOVED, RING, Follower, assignment
 
@@ -32,14 +33,20 @@ def test_the_new_head_hears_who_drains_and_the_old_one_what_it_may_keep(agent, l
     assert (old.drainers, old.may_keep) == ((), leaves)
 
 
-@pytest.mark.parametrize("head", ["h1", "h7"])
-def test_a_head_hears_of_the_prefill_of_a_head_on_another_host(agent, head):
+def beside(agent, head):
+    """Open an epoch of a second generation, which has this first host."""
     newer = RingId(8, 99, "east")
     known = assignment(f"{head} h2 h3", newer, sequence=2)
     old = assignment("h1 h2 h3", RING).loads
     agent.call("assign", SIGNER.sign(replace(known, loads=old + known.loads, seal=None)))
     agent.call("stage_said", newer, 1, Ready())
     agent.arrive(0, ring=newer, probe=True, host=head)
+    return newer
+
+
+@pytest.mark.parametrize("head", ["h1", "h7"])
+def test_a_head_hears_of_the_prefill_of_a_head_on_another_host(agent, head):
+    newer = beside(agent, head)
     assert not agent.heartbeat().has_strangers
     agent.arrive(0, ring=newer, lane=Lane.PREFILL, host=head)
     assert agent.heartbeat().has_strangers == (head == "h7")
@@ -60,3 +67,11 @@ def test_decode_then_takes_only_the_time_that_keeps_its_streams_on_target():
         return (streams[0].times[-1] - streams[0].times[0]) / 99
 
     assert gap(False) < 0.06 < 0.15 < gap(True)
+
+
+@known("a heartbeat says only whether another head has had prefill, and not how much")
+def test_one_short_prompt_of_another_head_slows_no_stream_for_long(agent):
+    newer = beside(agent, "h7")
+    agent.arrive(0, ring=newer, lane=Lane.PREFILL, host="h7")
+    agent.now += 5
+    assert not agent.heartbeat().has_strangers

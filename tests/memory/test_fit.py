@@ -7,6 +7,7 @@ from ringserve.backends.interface import Sizes
 from ringserve.proof.plans import ring
 from ringserve.protocol import operator
 from ringserve.protocol.plan.schema import Limits
+from tests.known.marks import given, known
 from tests.loader.world import PIN, World, plan, why
 
 EAST = {"east": "h1 h2"}
@@ -61,6 +62,19 @@ def test_a_rollback_is_a_third_generation_only_if_its_weights_take_no_cache(to, 
     world["g1"].busy = False
     world.run(20)
     assert generations(world) == {4}
+
+
+@known("it waits for the earlier drain, and the rejected weights serve meanwhile")
+def test_a_rollback_that_does_not_fit_beside_a_drain_stops_the_rejected_weights():
+    world = World()
+    save(world, "a", 73)
+    save(world, "b", 73)
+    world["g1"].busy = True
+    save(world, "c", 73)
+    given(generations(world) == {2, 3})
+    world.roll_back(1)
+    world.run(10)
+    assert 3 not in {generation for generation, _ in world.routes()}
 
 
 def test_check_says_what_a_reload_borrows_and_carries_or_why_the_plan_cannot_fit(cluster):

@@ -9,8 +9,8 @@ which knows of no wait for room and of no ring that is starved of processors. An
 **Fix.** A prompt that still lacks room after 36 s, or that its tenant's streams still hold back, gets its 429 then. The judgement also uses
 the rate at which the ring has really read. A gateway tells the next head for how long a prompt has waited on rings that were working.
 
-**What is left cannot be fixed.** A ring may stop at any moment after the judgement. Its prompts must then be refused by 60 s, and the
-status line has gone. Only refusing every prompt at 39 s would avoid that, and a pause of a few seconds would then lose requests that are served today.
+**Still open.** A ring may stop at any moment after the judgement. Its prompts must then be refused by 60 s, and the
+status line has gone. Refusing every prompt at 39 s would avoid that. It was not tried, since a pause of a few seconds would then lose requests that are served today.
 `test_a_ring_that_stops_refuses_no_stream_after_its_gateway_has_sent_a_200` stays an expected failure.
 
 **Tests.** `test_a_prompt_that_still_lacks_room_is_refused_before_its_gateway_would_send_a_200`,

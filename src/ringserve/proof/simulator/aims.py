@@ -60,6 +60,9 @@ AIMS = {
     "silent rings": Aim(
         ("ambush of a ring", "ambush of both"), requests_per_s=2, mix=replace(MIX, answer=20)
     ),
+}
+_FIRST_AIMS = len(AIMS)
+AIMS |= {
     "handovers": Aim(("ambush of a handover",), 3, 3, mix=replace(MIX, prompt=30, answer=40)),
     "crowds": Aim(
         ("kill of an agent", "load", "load"),
@@ -72,5 +75,8 @@ AIMS = {
 
 
 def aim_of(seed: int) -> Aim | None:
-    """The last hundred seeds of each thousand take the aims in turn."""
-    return [*AIMS.values()][seed % len(AIMS)] if seed % 1000 >= 900 else None
+    """The last hundred seeds of each thousand take the first aims in turn, and the ten before them
+    the others. So a further aim changes no run of the first ones, which pinned seeds rely on."""
+    every = [*AIMS.values()]
+    aims = every[:_FIRST_AIMS] if seed % 1000 >= 900 else every[_FIRST_AIMS:]
+    return aims[seed % len(aims)] if seed % 1000 >= 890 else None
