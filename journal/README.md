@@ -7,7 +7,7 @@ The journal says why ringserve is built as it is. The [manual](../docs/README.md
 | [`decisions/`](#decisions) | One entry for each design decision: the problem, every option that was tried with its numbers, and the wrong guesses |
 | [`measurements/`](#measurements) | Each release's runs, the worse ones too, and how they were taken |
 | [`reviews/`](#reviews) | Checks by models that had not written the code |
-| [`bugs/`](bugs/README.md) | One entry for each bug that was worked on up to 0.7.0, and for 0.9.0, by area |
+| [`bugs/`](bugs/README.md) | One entry for each bug that was worked on up to 0.7.0, and for 0.9.0 and 0.15.0, by area |
 | [`experiments/`](experiments) | The code of the options that lost, and of one-off studies |
 
 Entries are not kept up to date, and older ones use older words: a car is a decode microbatch, a turn a step, express
@@ -83,6 +83,8 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [A restart on the same boot is a pause](decisions/restarts-with-no-loader.md) | 2027-01-08 | `host` | In part: [The lease](decisions/the-gateway-s-lease.md) replaced a gateway's 60 s |
 | [One lease for a gateway](decisions/the-gateway-s-lease.md) | 2027-01-10 | `gateway` | Stands |
 | [Two recoveries that miss their aims](decisions/slow-recoveries.md) | 2027-01-08 | `head` | Stands |
+| [A loader keeps its turn only while it can do the work](decisions/giving-way.md) | 2027-01-10 | `loader` | Stands |
+| [A read gives verified data or one error](decisions/verified-reads.md) | 2027-01-10 | `log` | Stands |
 
 ### Loads and moves
 
@@ -111,6 +113,8 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [A loader for thousands of nodes](decisions/a-loader-for-thousands.md) | 2027-01-08 | `loader` | Stands |
 | [One command for each machine](decisions/one-command-a-machine.md) | 2027-01-08 | `deploy` | Stands |
 | [Upgrades with no outage](decisions/rolling-upgrades.md) | 2027-01-10 | `deploy` | Stands |
+| [A load of weights alone follows the wanted plan](decisions/loads-follow-the-wanted-plan.md) | 2027-01-10 | `loader` | Stands |
+| [Waits and guesses in loads that stay](decisions/waits-and-guesses-that-stay.md) | 2027-01-10 | `loader` | Stands |
 
 ### The gateway
 
@@ -142,6 +146,9 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Later turns and slow rings](decisions/later-turns-and-slow-rings.md) | 2027-01-08 | `gateway` | Replaced by [routing by strain](decisions/routing-by-strain.md) |
 | [The gateway keeps its own HTTP server](decisions/our-http-server-against-uvicorn.md) | 2027-01-08 | `gateway` | Stands |
 | [Routing among rings that differ](decisions/routing-in-a-real-fleet.md) | 2027-01-08 | `gateway` | Replaced by [routing by strain](decisions/routing-by-strain.md) |
+| [How long a cut stream keeps its place](decisions/a-cut-stream-keeps-its-place.md) | 2027-01-10 | `head` | Stands |
+| [When `batch` may blame a line](decisions/batch-blames-a-line.md) | 2027-01-10 | `cli` | Stands |
+| [What many of a thing cost an event loop](decisions/sizes.md) | 2027-01-10 | `gateway` | Stands |
 
 ### Usage and monitoring
 
@@ -157,6 +164,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The live page and its credential](decisions/live-page.md) | 2027-01-05 | `gateway` | Stands |
 | [One account explains a request, in the log and in spans](decisions/explaining-a-request.md) | 2027-01-08 | `gateway` | Stands |
 | [What a plan needs, and what limits it now](decisions/what-a-plan-needs.md) | 2027-01-07 | `cli` | Stands |
+| [Periods close in order](decisions/periods-close-in-order.md) | 2027-01-10 | `usage` | Stands |
 
 ### Models
 
@@ -176,6 +184,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Checkpoints in FP8](decisions/fp8.md) | 2027-01-08 | `backends` | Stands |
 | [BF16 arithmetic](decisions/bf16.md) | 2027-01-10 | `backends` | Stands |
 | [Why there is no back end for GPUs](decisions/no-gpu-yet.md) | 2027-01-08 | `backends` | Stands |
+| [Later thinking, rare spellings, and intricate schemas](decisions/what-a-text-cannot-show.md) | 2027-01-10 | `gateway` | Stands |
 
 ### Testing
 
@@ -220,6 +229,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Figures that were not timed again](measurements/figures-not-timed-again.md) | 2027-01-10 | The manual's older figures |
 | [One ring at 0.14.0: a reload, overload, a lost host and flex work](measurements/ring-0.14.0.md) | 2027-01-10 |  |
 | [The last release, beside 0.10.0](measurements/final-release.md) | 2027-01-10 |  |
+| [What the first fixes of 0.15.0 cost](measurements/cost-of-the-first-fixes.md) | 2027-01-10 |  |
 
 ## Reviews
 
@@ -252,3 +262,4 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The independent check of 0.12.0](reviews/check-of-0.12.0/README.md) | 2027-01-10 | With its scripts, and the changed fault tests |
 | [The finds of 0.8.0 and 0.10.0, run again](reviews/earlier-finds-again.md) | 2027-01-10 | No script shows its bug on 0.14.0 |
 | [The final record of the new features](reviews/final-record-of-features.md) | 2027-01-10 | Early replays, flex work, upgrades, a real model and installs, with its scripts |
+| [The testers' finds for 0.15.0](reviews/finds-of-0.15.0/README.md) | 2027-01-10 |  |

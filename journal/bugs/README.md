@@ -1,8 +1,8 @@
 # Bugs
 
-One entry for each bug that was worked on up to 0.7.0, and for 0.9.0: who found it, its cause, its fix and its test. The older
+One entry for each bug that was worked on up to 0.7.0, and for 0.9.0 and 0.15.0: who found it, its cause, its fix and its test. The older
 ones are from before [the intent](../decisions/intent.md) and [marks](../decisions/marks.md), so some name code and tests that have gone.
-"Open" in an entry means open at that time. The manual lists [those that are open now](../../README.md#known-issues),
+"Open" in an entry means open at that time. The README lists [those that are open now](../../README.md#known-issues),
 and not all of those have an entry.
 
 ## Loads, rollbacks, canaries and drains
@@ -145,6 +145,19 @@ and not all of those have an entry.
 - [`rollback` started unloaded weights after a later load of them was cancelled](loads/unloaded-weights-returned-after-a-cancelled-load.md)
 - [A new load took a host that had just been given up for a spare](loads/unproven-host-becomes-a-spare.md)
 - [A stream whose client had left prolonged a swap's outage by 5 s](loads/left-stream-prolongs-an-outage.md)
+- [An abandoned `load` call replaced a later load](loads/abandoned-call-replaces-a-later-load.md)
+- [A checkpoint undid an operator's change of plan, and `replace` dropped a queued load](loads/checkpoint-undoes-a-change-of-plan.md)
+- [A gateway's clone confirmed a load for the machine that it was copied from](loads/cloned-gateway-confirms-for-its-original.md)
+- [`history` lacked an unload that only nodes remembered](loads/history-lacks-a-remembered-unload.md)
+- [The first fix for the order of loads had holes](loads/holes-in-the-order-of-loads.md)
+- [Once each host of a ring had been maintained, one lost gateway failed every load for a day](loads/maintained-ring-has-no-witness.md)
+- [While a further load waited, a drain did not wait for a cut stream](loads/next-load-ends-a-cut-stream.md)
+- [A queued load cancelled the way back, waited for ever, or lost its password](loads/one-rule-for-the-queue.md)
+- [The arithmetic changed between BF16 and float32, and nothing said so](loads/precision-changes-unsaid.md)
+- [`wait` skipped its checks for a load that another had followed](loads/result-of-a-superseded-load.md)
+- [A rollback refused resumed streams on the very weights that it returned to](loads/rollback-refuses-its-own-weights.md)
+- [`serving` was reported while a cut-off gateway used the old weights](loads/serving-ignores-a-silent-gateway.md)
+- [New chats with worked examples kept getting the old weights](loads/worked-examples-keep-old-weights.md)
 
 ## The store and its leader
 
@@ -249,6 +262,37 @@ and not all of those have an entry.
 - [After an upgrade, a lost store of keys went unnoticed](store/upgrade-hides-lost-keys.md)
 - [A node that had lost its assignment vouched for a lost journal](store/witness-that-lost-its-assignment.md)
 - [A node that could not store its assignments vouched for a lost journal](store/witness-with-a-full-disk.md)
+- [`backup` exited with 0 and a corrupt file if the loader's disk was tight](store/backup-from-a-tight-disk-is-corrupt.md)
+- [On PostgreSQL, a loader that no node could reach kept its turn](store/cut-off-loader-keeps-its-turn.md)
+- [One damaged member stopped the replicated store](store/damaged-member-stops-the-store.md)
+- [A damaged usage record in the loader's log was never mended](store/damaged-usage-record-stays.md)
+- [One member's dead disk stopped the two sound members of etcd](store/dead-disk-stops-every-member.md)
+- [A loader that died as a recovery began resumed its backup with no halt](store/death-in-a-recovery-skips-the-halt.md)
+- [etcd's quota had no way out, and a long tail was slow or impossible to read](store/etcd-at-its-limits.md)
+- [One flipped bit in the ledger's cache changed a final period](store/flipped-bit-changes-a-final-period.md)
+- [One flipped bit in the log's index lost a load, and spoiled every copy](store/flipped-bit-hides-a-load.md)
+- [A flipped bit in `assignment.json` or `pending.json` went unnoticed](store/flipped-bit-in-a-node-s-memory.md)
+- [One flipped bit in the table of keys gave a key a second answer and bill](store/flipped-bit-loses-a-key.md)
+- [Confirmed records vanished when two machines had one holder's name](store/former-machine-confirms-records.md)
+- [After one failed commit on a full disk, the loader locked itself out](store/full-disk-locks-the-loader-out.md)
+- [On PostgreSQL, holders with full disks were never replaced](store/full-holders-stay.md)
+- [A change that was under way when the lead was lost got 504 for ever](store/keyed-call-never-gives-up.md)
+- [A backup of a history that `recover` gave up erased bills from every copy](store/later-backup-releases-bills.md)
+- [The ledger could read a former primary, and spoil the true log](store/ledger-reads-a-former-primary.md)
+- [After a hung primary was replaced, the ledger waited for it for ever](store/ledger-waits-for-a-hung-primary.md)
+- [A lost write passed the caches' page checksums](store/lost-write-passes-page-checksums.md)
+- [A malformed log was never set aside](store/malformed-log-is-never-set-aside.md)
+- [A passing read error set every sound copy of the log aside](store/passing-read-error-sets-copies-aside.md)
+- [With PostgreSQL, a restored backup was ignored](store/postgres-ignores-a-backup.md)
+- [`recover` judged by the loader's own disk](store/recover-overlooks-the-surviving-log.md)
+- [`recover` took back changes that the nodes remembered, in silence](store/recover-takes-changes-back-in-silence.md)
+- [The replicated store never formed on its machines' second addresses](store/second-address-stops-the-store.md)
+- [A leader whose disk was full, dead or frozen never gave way](store/sick-leader-keeps-the-lead.md)
+- [Unloaded weights started again under another loader](store/standby-s-unload-is-late.md)
+- [A start waited for ever for one stalled or paused holder](store/start-waits-for-a-stalled-holder.md)
+- [A loader with a turn on a former primary kept the nodes that dialled it](store/turn-on-a-former-primary-keeps-nodes.md)
+- [`unload` waited while PostgreSQL was down or full](store/unload-waits-for-postgresql.md)
+- [A zeroed sector in a copy of the log crashed its node at every start](store/zeroed-sector-crashes-a-node.md)
 
 ## Usage and bills
 
@@ -345,6 +389,25 @@ and not all of those have an entry.
 - [Limits of usage that remain](usage/usage-limits-that-remain.md)
 - [A zone after a date was read as a time of day](usage/zone-read-as-a-time.md)
 - [After a recovery, a host that lost power has no gap of its own](usage/power-loss-under-a-recoverys-gap.md)
+- [A look at a later period made a complete one short](usage/a-look-at-a-later-period-moved-rows.md)
+- [The advice for an incomplete report led nowhere](usage/advice-named-a-gap-that-cannot-be-accepted.md)
+- [After the loss of every copy, bills can change, come twice or lack a name (one part fixed)](usage/bills-after-the-loss-of-every-copy.md)
+- [On a busy cluster, a clock that went back by a minute made no gap](usage/busy-cluster-hid-a-clock-step.md)
+- [A generation that was loaded under a fast clock lost its name and its gaps](usage/fast-clock-left-a-generation-nameless.md)
+- [The manual's formula for rows was wrong for scoring with several choices](usage/formula-for-scoring-with-choices.md)
+- [The gap of a full /dev/shm ended while its sessions still went unrecorded](usage/full-shm-gap-ended-too-early.md)
+- [A large entry made a hole in a healthy log](usage/large-entry-tore-the-log.md)
+- [A log that comes over 35 days after its gap was accepted is not billed (open)](usage/log-after-35-days.md)
+- [What the ledger heard of a lost commit outranked the journal](usage/lost-commit-outranked-the-journal.md)
+- [Rows that no log had were billed as cached](usage/lost-rows-billed-as-cached.md)
+- [A paused loader forgot which streams were running](usage/paused-loader-forgot-running-streams.md)
+- [A resend moved a billed request to the flex tier](usage/resend-moved-a-bill-to-flex.md)
+- [A resumed list of prompts had repeats that ran only once](usage/resumed-list-lost-its-cached-counts.md)
+- [A killed agent loses its newest counts with its /dev/shm (narrowed, and open)](usage/running-rows-were-lost-with-shared-memory.md)
+- [Under a slow clock, a final period had not ended](usage/slow-clock-called-a-final-period-unfinished.md)
+- [A day that had not ended was exported as complete](usage/unfinished-day-was-complete.md)
+- [Flex work that waited in its gateway was never billed](usage/waiting-flex-work-never-billed.md)
+- [What a node does after it is written off is in no gap (open)](usage/work-after-a-write-off-is-in-no-gap.md)
 
 ## Resends and idempotency keys
 
@@ -379,6 +442,7 @@ and not all of those have an entry.
 - [A key that was never answered got 410](resends/unanswered-key-gets-410.md)
 - [A gateway whose disk fails refuses keyed requests (open)](resends/failed-disk-refuses-keys.md)
 - [A key gets 410 if its gateway died between binding and answering (open)](resends/key-of-a-gateway-that-died-unanswered.md)
+- [The last second's keys could be lost with no mark to show it](resends/last-keys-have-no-mark.md)
 
 ## The gateway
 
@@ -425,6 +489,19 @@ and not all of those have an entry.
 - [A gateway that was paused through a reload said that no model was loaded](gateway/woken-gateway-says-no-model.md)
 - [A truncated credential gives no warning (open)](gateway/truncated-credential-gives-no-warning.md)
 - [A revocation takes over a second with 30,000 tenants (open)](gateway/slow-revocation-with-many-tenants.md)
+- [A stopping gateway could reset one connection](gateway/closing-port-resets-a-connection.md)
+- [With gateways far from the ring, chats changed sides of a canary](gateway/far-gateways-move-a-chat-off-its-canary.md)
+- [Flex work that had not begun got weights that were rolled back](gateway/flex-queue-gets-rejected-weights.md)
+- [A gateway grew with every reload while flex work waited](gateway/flex-queue-grows-with-reloads.md)
+- [A long flex queue saturated its gateway, and a long flex prompt could start again for ever](gateway/flex-queue-saturates-its-gateway.md)
+- [A begun flex stream ended early, and a keyed queue kept a drain open](gateway/flex-streams-and-drains.md)
+- [Four holes in the fixes to keys and limits](gateway/holes-in-the-fixes-to-limits.md)
+- [A key with `models` could not use its listed default, and was told of other models](gateway/limited-key-has-no-default-model.md)
+- [Long prompts in line for a link got `no_ring` while their ring served](gateway/no-ring-in-line-for-a-link.md)
+- [Raising a tenant's rate did not let it back in](gateway/raised-rate-keeps-a-tenant-out.md)
+- [The rate counted some prompts twice, and flex work took all of it](gateway/rate-counts-prompts-twice.md)
+- [With many tenants, each scrape stopped every stream](gateway/scrape-stops-every-stream.md)
+- [Bodies in tiny chunks stopped every stream](gateway/tiny-chunks-stop-every-stream.md)
 
 ## Admission and tenants' shares
 
@@ -464,6 +541,15 @@ and not all of those have an entry.
 - [Two long prompts shut out another tenant](admission/two-long-prompts-shut-out-a-tenant.md)
 - [An answer that waited for its turn got short prompts refused](admission/waiting-turn-refuses-short-prompts.md)
 - [A resting list got its tenant's other lists refused](admission/resting-list-shuts-out-others.md)
+- [On an overloaded ring, a cut stream was refused when it resumed](admission/cut-stream-is-shed-on-a-busy-ring.md)
+- [Flex work multiplied a tenant's `sessions` and `cache_rows`](admission/flex-multiplies-a-tenants-limits.md)
+- [A burst from 1,500 tenants stalled the head, and its healthy host was replaced](admission/many-tenants-stall-the-head.md)
+- [When a ring got a new first host, the old head starved new prompts](admission/new-first-host-starves-new-prompts.md)
+- [Streams got their 200 after 40 s, and then `overloaded`](admission/overloaded-after-a-200.md)
+- [A fixed pool of clients stayed refused for minutes after a slow stage had recovered](admission/refusals-outlast-a-slow-stage.md)
+- [With a short `stall_s`, a reload cut begun flex streams](admission/reload-cuts-begun-flex-streams.md)
+- [A replay and a queued prompt waited for each other for a minute](admission/replay-waits-for-a-barred-prompt.md)
+- [After a lost host, one tenant's short prompts stopped every stream](admission/resumed-prompts-pass-all-streams.md)
 
 ## Hosts, standbys and moves
 
@@ -529,6 +615,12 @@ and not all of those have an entry.
 - [A disk that stalled again at once stopped its stage](hosts/second-stall-stops-a-stage.md)
 - [A swap after a head's disk had frozen left the model down for a minute](hosts/dead-disk-head-holds-a-swap-up.md)
 - [A host whose disk was stalled could be called recovered](hosts/dead-disk-called-recovered.md)
+- [A flipped bit in a paused step's blocks, or in the rotary table, gave wrong answers](hosts/memory-that-no-checksum-covered.md)
+- [In a live move, an old prefill step overwrote the new placement's cache](hosts/old-step-overwrites-a-moved-cache.md)
+- [Nothing bounded how often one request could crash a stage](hosts/one-request-crashes-a-stage-for-ever.md)
+- [A pause during a live move replayed every draining stream](hosts/pause-in-a-move-replays-streams.md)
+- [A stage restarted for ever on the damaged weights that it shared](hosts/restart-takes-the-damaged-weights-again.md)
+- [The host tier counted a place twice if one order named it twice](hosts/tier-counts-a-place-twice.md)
 
 ## Models, schemas and tools
 
@@ -618,6 +710,8 @@ and not all of those have an entry.
 - [A stop string that never matched put a special token in the answer](models/unmatched-stop-showed-a-special-token.md)
 - [A result whose call was waiting got 400](models/waiting-result-was-refused.md)
 - [A line break after a call forced another call](models/white-space-forces-another-call.md)
+- [A long prompt overflowed a thread's stack](models/long-prompt-overflows-a-stack.md)
+- [A thinking budget cut a character in two](models/thinking-budget-cuts-a-character.md)
 
 ## Upgrades
 
@@ -651,6 +745,12 @@ and not all of those have an entry.
 - [The upgrade failed a plug-in's chats with strict tools](upgrades/upgrade-fails-plug-in-tool-chats.md)
 - [`status` could not tell upgraded nodes from those of 0.6.0](upgrades/version-hides-an-upgrade.md)
 - [Two tests ran copies of one stored cluster, and starved each other](upgrades/two-copies-of-a-stored-cluster.md)
+- [The installers failed on a new Debian 12](upgrades/installer-needs-a-compiler.md)
+- [An installer with `--only=agent` stopped its node](upgrades/installer-option-with-equals-sign.md)
+- [After Ctrl-C, `deploy upgrade` could not go back](upgrades/interrupted-installer-cannot-go-back.md)
+- [An upgrade from 0.10.0 fenced a long journal, and never converted it](upgrades/long-journal-is-never-converted.md)
+- [A second upgrade from 0.10.0 preferred the first try's log](upgrades/second-upgrade-takes-a-stale-log.md)
+- [With a slip in `url_file`, the installers stopped every loader and succeeded](upgrades/slip-in-the-url-stops-every-loader.md)
 
 ## Commands
 
@@ -693,6 +793,12 @@ and not all of those have an entry.
 - [`up` never served again once its folder had moved](commands/up-in-a-moved-folder.md)
 - [`up v7.toml` served v8 after an interrupted `up v8.toml`](commands/up-serves-interrupted-plan.md)
 - [A failed `up` cut a running cluster off from its loader](commands/up-takes-foreign-folder.md)
+- [`check --hosts` skipped memory for weights that the hosts had yet to fetch](commands/check-skips-unfetched-weights.md)
+- [Running flex work was invisible on the live page](commands/flex-work-is-invisible-on-the-page.md)
+- [`history` failed for good once all loads added up to 16 MiB](commands/history-outgrows-its-message.md)
+- [A repeated keyed `forget` acted again](commands/repeated-forget-acts-again.md)
+- [The manual's `lm_eval` command got a 401](commands/scoring-snippet-sends-no-key.md)
+- [A swap's time left ran out early, and then counted up](commands/swap-s-time-left-counts-up.md)
 
 ## Weights and their sources
 
@@ -742,6 +848,9 @@ and not all of those have an entry.
 - [Two fetches filled one disk](weights/two-fetches-fill-a-disk.md)
 - [A standby's full disk or bad link failed a load](weights/unfit-standby-fails-a-load.md)
 - [Zeros that were stored as a hole counted as missing](weights/zeros-as-holes.md)
+- [A plan whose source had gone could hardly be amended](weights/amendment-needs-its-source.md)
+- [Three fetches failed though the weights could be had](weights/fetch-fails-while-it-could-go-on.md)
+- [The weights for a rollback were lost with a replaced host](weights/rollback-lost-with-a-replaced-host.md)
 
 ## Clients and transports
 
@@ -761,3 +870,29 @@ and not all of those have an entry.
 - [With `max_connections`, the transport took healthy gateways for dead](clients/full-pool-passes-for-a-dead-gateway.md)
 - [The transports gave a stream up if `stream_resumed` came as a 409](clients/transport-gives-up-on-409.md)
 - [After one 429, the transports waited for a hung gateway until the caller's timeout](clients/429-beside-a-hung-stopping-gateway.md)
+- [Behind one proxy, a cut stream looked whole to OpenAI's Node client](clients/a-proxy-s-close-hides-a-cut-from-node.md)
+- [An answer did not state its tier](clients/answer-does-not-state-its-tier.md)
+- [`batch` changed model, or gave up most of a file, during a short outage](clients/batch-saves-errors-that-are-not-the-lines.md)
+- [`batch` mixed two inputs, deleted a saved answer, and lost a line's id](clients/batch-spoils-its-files.md)
+- [A `Control` stayed with a bad loader, and sent NaN as null](clients/control-stays-with-a-bad-loader.md)
+- [A request that had its early 200 was not tried again](clients/early-200-ends-the-tries.md)
+- [Flex work that could never fit got a 429, so `batch` never ended](clients/flex-work-that-never-fits-gets-429.md)
+- [A trainer could not pair `logprobs` with `token_ids`](clients/logprobs-do-not-pair-with-ids.md)
+- [`reference` broke a response over several lines](clients/reference-breaks-a-response-over-lines.md)
+- [Streams died on a gateway that had lost the cluster, beside a sound one](clients/stream-stays-on-a-cut-off-gateway.md)
+- [`batch` locked itself up at about 4,000 requests, and blamed a healthy gateway](clients/thousands-of-requests-starve-the-transport.md)
+
+## Security
+
+- [One malformed copy stopped every stream of its gateway](security/bad-copy-stops-every-stream.md)
+- [A token of spaces opened the control API](security/blank-token-opens-the-control-api.md)
+- [An edited completion id chose a held generation](security/edited-id-names-a-held-generation.md)
+- [A leaked loader's key outlived every rotation](security/leaked-key-outlives-rotations.md)
+- [A valid plan with many rings hung the loader, and could not be unloaded](security/many-rings-hang-the-loader.md)
+- [A key with `models` saw other models' generations in `/metrics`](security/metrics-show-a-forbidden-model.md)
+- [Small slips in a model's URL printed its secret](security/mistyped-url-prints-its-secret.md)
+- [`deploy write` gave Prometheus another tenant's key](security/prometheus-gets-another-tenants-key.md)
+- [A `release` token could end its model and serve another](security/release-token-swaps-the-model.md)
+- [Waiting requests started long after their key was revoked](security/revoked-key-starts-waiting-work.md)
+- [A 32 KB plan took a gigabyte of the loader's memory](security/small-plan-fills-the-loader.md)
+- [Waiting calls of one token shut the loader's port](security/waiting-calls-shut-the-port.md)

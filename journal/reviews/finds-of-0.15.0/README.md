@@ -1,0 +1,17 @@
+# The testers' finds for 0.15.0
+
+Seven testers, all models that wrote none of the code, ran the unchanged programs as separate processes. Each folder's `FINDS.md` has its
+bugs, what held, and the leads that were left. [The bugs' entries](../../bugs/README.md) have the fixes, and [the README](../../../README.md#known-issues) what is still open.
+
+| Folder | What was tested | Finds |
+|---|---|---|
+| [`record`](record/FINDS.md) | 0.14.0's code: a record of clients under faults, with PostgreSQL, `recover` and clock steps | 6 |
+| [`clients`](clients/FINDS.md) | The same: transports, `Control`, HTTPS, buckets and long links | 10 |
+| [`operator`](operator/FINDS.md) | The same: backups, restores, installers and maintenance | 4 |
+| [`fix-bills-clients`](fix-bills-clients/FINDS.md) | The fixes to usage, `batch` and resumed streams | 4 |
+| [`fix-store-operator`](fix-store-operator/FINDS.md) | The fixes to the store, `recover` and the conversion | 5 |
+| [`fix-ring-loads`](fix-ring-loads/FINDS.md) | The fixes to rings and loads | 8 |
+| [`fix-guards`](fix-guards/FINDS.md) | The fixes to keys, tokens and limits | 6 |
+
+A script takes the program from `RINGSERVE`. It exits with 1 if its bug shows, 0 if the product is right, and 2 if its harness failed.
+`--control` leaves the trigger out. The fixes for the last four folders' finds have had no tester of their own.
