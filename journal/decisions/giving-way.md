@@ -19,6 +19,14 @@ A sweep on real processes filled, killed or froze the disk of a leader, standby,
 Five keyed requests, `usage` and `unload` had all worked again after 6 to 12 s on etcd, and 5 to 11 s on PostgreSQL, in 14 rounds each.
 The cores were busy, and the commands alone took about 5 s of that.
 
+## What this and [verified reads](verified-reads.md) cost
+
+All on four cores of a busy machine, old and new in turn, so small differences are noise.
+
+- Keyed requests (`bench/keys.py`, 100,000 stored, two runs each): at 500 a second, the median was 30-45 ms (0.14.0: 27-52) and p99 60-101 ms (69-129). A flood got 6,800-9,600 a second (5,700-7,000). Millions of stored keys, and the ledger's booking rate, were not measured.
+- A load sent as the leader and etcd's leader fail (`bench/store_failover.py`, three each): 3.0-3.3 s if they die (3.1-4.2), and 3.8-3.9 s if they hang (3.1-3.6).
+- A commit of the ledger's cache syncs four times, where it synced once. Each loader on a shared store syncs one byte a second.
+
 ## With no store
 
 etcd's loaders already answered `unload` with no quorum. Now any loader does, once its tries for a turn have failed for 3 s, or its start has taken 10 s.
