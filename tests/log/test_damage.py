@@ -23,6 +23,7 @@ from ringserve.log.copy import Copy
 from ringserve.log.disk import Extent
 from ringserve.log.errors import DamagedError, StoreError
 from ringserve.log.records import STREAMS, Record
+from ringserve.system import sql_sums
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql_cache import CacheFile
 from ringserve.system.sql_sums import sums_of
@@ -247,7 +248,7 @@ def test_a_cache_waits_for_its_disk_only_in_calls_that_let_other_threads_run(tmp
         image[at : at + len(data)] = data
         return real_write(descriptor, data, at)
 
-    monkeypatch.setattr(os, "pwrite", write)
+    monkeypatch.setattr(sql_sums, "pwrite", write)
     monkeypatch.setattr(os, "fdatasync", sync := Mock(wraps=os.fdatasync))
     with closing(CacheFile(tmp_path, "c")) as file, file.transaction():
         file.execute("CREATE TABLE t (n)")

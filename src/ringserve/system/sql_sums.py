@@ -10,6 +10,7 @@ cache and its journal are therefore read, written and synced here.
 
 import functools
 import os
+from os import pread, pwrite
 from pathlib import Path
 from typing import Any
 
@@ -46,12 +47,12 @@ class _Buffered:
     def _flush(self) -> None:
         at, left, self._waiting = self._at, memoryview(self._waiting), bytearray()
         while left:
-            written = os.pwrite(self._descriptor, left, at)
+            written = pwrite(self._descriptor, left, at)
             at, left = at + written, left[written:]
 
     def xRead(self, amount: int, offset: int) -> bytes:
         self._flush()
-        return os.pread(self._descriptor, amount, offset)
+        return pread(self._descriptor, amount, offset)
 
     def xWrite(self, data: Any, offset: int) -> None:
         if offset != self._at + len(self._waiting) or len(self._waiting) >= BUFFER_BYTES:
