@@ -16,7 +16,8 @@ A kill, SIGBUS and a failed checksum give no strike, since they say nothing abou
 **A second tester,** also a model, retried the request after each 500, and nobody else got an answer in 100 s. Each repeat crashed the stage again,
 and the crashes raised its back-off to 10 s. The head now ends a tenant's repeats of that prompt at once, and such crashes add no back-off
 (`test_a_repeat_of_a_fatal_prompt_ends_with_no_crash_for_its_own_tenant_only`, `test_only_a_crash_on_no_request_s_rows_delays_the_next_start`).
-Each different fatal prompt still costs every ring that it reaches three to five restarts of a stage.
+Each different fatal prompt still costs every ring that it reaches three to five restarts of a stage. That tester also saw, with no control
+run, that a second fatal prompt made the loader move the stage to a standby, which lost the cache.
 
 **Not chosen.** Ending all the requests of the third fatal step would end innocent streams, which replay in the same batches. Asking the
 agent which steps the stage held is not exact either: it holds up to three, and may not have said that the first is done.
