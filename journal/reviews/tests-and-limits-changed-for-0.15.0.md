@@ -1,0 +1,64 @@
+# The tests and limits that changed for 0.15.0
+
+A model that wrote none of the changes made this review. It read the changes to existing tests, the checkers, the simulator and the manual from `e0abac44`
+to `7b49c5e7`, and the journal's new arguments that no fix is possible. It did not review the product's code or most new tests.
+It ran the pinned seeds, `test_agent_moves.py` and `test_holders_away.py`, which pass, and the trials named below. Every other verdict comes from reading.
+
+A limit is something that no design could avoid, or a stated size with a quick refusal. "Open bug" means that the README's known issues now list it.
+
+| What changed | Verdict |
+|---|---|
+| **Tests** | |
+| Two new aims moved the pinned seed 192281701950 from "failed swaps" to "other weights". | Rejected, since that changed its workload. It has its aim back. |
+| The pinned seed 166946360518 was renamed for the fix of a late unload. | Rejected. It passes with that fix taken out, so it no longer shows its scene. Its name now says so, and no seed replaces it. A test in `test_holders_away.py` does fail without the fix. |
+| The pinned seed 976007506580 was renamed, and its withheld fault is back. | Stricter. With the fix taken out, it loses a confirmed record. The other pinned seeds were not tried without their fixes. |
+| The test of a canary's second allowance expects a 429 under another first host, and waited for the other gateway's refusal. | The old test asserted a bug. The wait weakened the case of one first host, and was rejected. That case is immediate again. |
+| The test of a drain's only stream sends `Ringserve-Copy`, and is no longer expected to fail. | Accepted, since the shipped transports send it. The old scene is an open bug, whose test now runs only a head. |
+| The test of Node's events behind nginx allows marks in streams with no copy. | Accepted. It is looser about lines, as the fix of hidden cuts requires, but demands that both kinds of reader see the same events and no error. |
+| The test of a cut that Node sees has three more cases. | Stricter. |
+| The safeguard of a draining placement whose head is gone waits for the new one to go on alone. | The old test asserted a bug: it gave the placement up in a mere pause. The new one has both cases. |
+| Heads wait for cut streams beside a further load, and not in a swap. | The old test asserted a bug. |
+| Five tests of the ledger first close a period as 0.14.0 did. | As strict, for ledgers that were closed that way. A new test has the new rule. |
+| The test of a late log demands that its gap stays. | The old test asserted the bug that moved rows out of a complete period. |
+| Three tests of usage ask where a gap ends, and that of a replaced machine accepts the gap before a later period is complete. | As strict about the gap. That a later period was complete beside an open gap was the bug. |
+| The test that closes a month gives `--until`. | The old test called an unfinished day complete, which was a bug. |
+| The test of forged lines turns the new check of periods off. | As strict, since the old check must still catch each lie. |
+| The record has random exports and two more rules. | Stricter. |
+| A damaged PostgreSQL is filled again with no operator. | Stricter. |
+| `batch` leaves a retired generation's lines open, and bills one more token before it blames a line. | The first old test asserted a bug. The second is still exact. |
+| Two tests of `replace` expect a queued load to move, and one of a limited key expects its own default model. | The old tests asserted bugs. Their other assertions stay. |
+| The test of a rollback's shared weights was deleted from `test_staging.py`. | It asserted a bug. Two tests in `test_copies.py` have both its cases. |
+| Two tests of `recover`, and the simulator's operator, agree to take back lost changes. | As strict. They answer a new question, and assert what they did. |
+| `check --manifest` must give the memory too, and the tests of flex restarts, deltas, expiry and a token's calls have more cases. | Stricter. |
+| Three more expected failures now pass: a cut stream's place, Node's thinking and a stop under `torch`. | Accepted. The first now ticks its gateway, and has more assertions. |
+| The rigs tell a gateway which answers it gave, and a model head reports `intact`. Helpers moved, mocks and names follow the code, a forger drops a checksum, and the list of shells is longer. | As strict. No limit changed. |
+| `last-release.json` describes 0.14.0. | Right. The schema that `e0abac44` gives is equal to it. Its two hashes of kept memory were not made again. |
+| **Checkers and the simulator** | |
+| The excuses for lost disks, for a model with no name and for an unload that only a standby knows. | All are narrower. Another ring's requests in the minute before a loss are still excused. |
+| Lending and flex patience are scaled, keys change in one run of ten, and there are rules for idleness, owned blocks and periods. | Accepted as stricter. The simulator no longer runs the real values of three constants. |
+| The check of periods excuses what a node does after its gap is accepted. | Rejected as a limit, since a gap that lasts to the lease's end would avoid it. It is an open bug, and the excuse stays under that name. |
+| **Limits and arguments** | |
+| No checksum covers a program's own code and variables. | Accepted. A check would itself be such code. |
+| An unload with no copy can be late if all who heard it are out of reach. | Accepted. No disk in reach has it. |
+| A copy that is left on a replaced machine is an old disk. | Accepted. It is narrower than before, and a loss takes two more disks. |
+| Given-up holders, or all copies going back together, can lose records. Changes wait for most holders, etcd for all three machines, and unknown keys for a day. | Accepted. In each, the sound case and the harmful one look the same. |
+| Only `status` and `unload` work while any store is full. | Rejected, since that widened a limit of PostgreSQL. It now names PostgreSQL. |
+| After every copy is lost, an export can change and a late log can be billed again. | Accepted. Any remedy is one more copy. |
+| A log that is over 35 days late is not billed. | Accepted. It is a stated size, and a gap shows. |
+| A half-overwritten folder with no manifest can load. | Accepted. A deliberate edit leaves the same bytes. |
+| A load waits for the lease of a gateway that was lost with its ring, and a swap waits for old answers. | Accepted. A cut looks like a loss, and one device cannot hold both generations. |
+| A repeated call that does not state its age is new to a restarted loader. | Accepted. That loader may never have seen the first try. |
+| A plan's rings, dots and brackets, calls over all tokens, one flex request's memory, and loads on a full disk are bounded. | Accepted. Each is a stated size with a quick refusal. |
+| A request that crashes a stage three times, waiting work of a revoked key, and some resends to a canary at 0% are refused. | Accepted as explicit refusals. |
+| No period is complete past an open gap, `serving` waits for a silent gateway, and a loader must reach two members of etcd. | Accepted as the recorded costs of waiting in place of a wrong result. |
+| Another gateway's requests under another first host count a moment late. | Accepted. It is what remains of a wider limit. |
+| `/metrics` has only 1,000 tenants. | Rejected while it was silent. Accepted now that the page says how many it omits. |
+| A schema bars some spellings. | Accepted only for spellings of unbounded length. Short exponents are an open bug. |
+| Later thinking comes back as content, and an intricate schema ends in `model_error`. | Rejected, since the argument names a fix for each. They are open bugs. |
+| An agent loses its last 2 s of rows with its shared memory. | Rejected, since 0.10.0 kept them. It is an open bug. |
+| A rollback waits for an earlier generation's drain. | Rejected. It had no argument, and a swap is promised. It is an open bug. |
+| A stream can get its 200 and then `overloaded`. | Rejected, since refusing earlier would avoid it. It is an open bug. |
+| Streams slow down beside another first host, even on an idle ring. | Rejected, since 0.14.0 did not do that. It is an open bug. |
+| A file changes under the same validator, clones share an address, a spare copy hides a head, a standby is slow, or only a standby loader has a folder. | Rejected. None was shown to be unavoidable. They are open bugs. |
+| An official client misses a cut within a write, or a crash and a damaged rollback journal leave a wrong cache. | Rejected. Only the journal named them. They are open bugs. |
+| Stolen credentials and `release` tokens can do more than their roles need. | These older limits were bugs, and are now open bugs. |
