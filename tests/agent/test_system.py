@@ -1,6 +1,7 @@
 """The agent on systems that lack something."""
 
 import asyncio
+import gc
 import os
 import resource
 import subprocess
@@ -64,11 +65,12 @@ def test_a_host_with_no_room_for_shared_memory_fails_the_load_and_serves_on(clus
 @contextmanager
 def room_for(files):
     """Let this process open only so many more."""
+    gc.collect()  # Or a descriptor that an earlier test left could close, and make room.
     limits = resource.getrlimit(resource.RLIMIT_NOFILE)
     probes = [os.open(os.devnull, os.O_RDONLY) for _ in range(files + 1)]
     for descriptor in probes:
         os.close(descriptor)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (probes[-1], limits[1]))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (probes[-1] if files else 0, limits[1]))
     try:
         yield
     finally:
