@@ -263,3 +263,4 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The finds of 0.8.0 and 0.10.0, run again](reviews/earlier-finds-again.md) | 2027-01-10 | No script shows its bug on 0.14.0 |
 | [The final record of the new features](reviews/final-record-of-features.md) | 2027-01-10 | Early replays, flex work, upgrades, a real model and installs, with its scripts |
 | [The testers' finds for 0.15.0](reviews/finds-of-0.15.0/README.md) | 2027-01-10 |  |
+| [The tests and limits that changed for 0.15.0](reviews/tests-and-limits-changed-for-0.15.0.md) | 2027-01-10 |  |
