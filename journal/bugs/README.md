@@ -443,6 +443,7 @@ and not all of those have an entry.
 - [A gateway whose disk fails refuses keyed requests (open)](resends/failed-disk-refuses-keys.md)
 - [A key gets 410 if its gateway died between binding and answering (open)](resends/key-of-a-gateway-that-died-unanswered.md)
 - [The last second's keys could be lost with no mark to show it](resends/last-keys-have-no-mark.md)
+- [After a fast clock is corrected, no begun stream can be resumed](resends/corrected-clock-refuses-every-resume.md)
 
 ## The gateway
 
