@@ -197,3 +197,11 @@ def test_a_replace_that_fails_leaves_a_queued_load_on_its_own_hosts(world):
     assert isinstance(world.ask(op.Replace("h2", "h3")), op.Failure)
     finish(world, saved)
     assert serving(world) == {("c", "h1", "h2")}
+
+
+@pytest.mark.parametrize("load_s", [7, 9])
+def test_an_unload_that_awaited_the_loader_refuses_no_load_that_waited_beside_it(world, load_s):
+    world.run(20)
+    world.restart()
+    assert isinstance(world.ask(op.Unload(1, age_s=8)), op.Unloaded)
+    assert isinstance(world.save(plan("z", PAIR), age_s=load_s), op.Saved)

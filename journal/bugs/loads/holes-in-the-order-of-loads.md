@@ -15,3 +15,7 @@ Found by an independent tester, a model, who was asked to break [that fix](aband
 Rings that an amendment adds to a checkpoint under way still share its failure, since they may be its cause. The command says so, unless it has `--no-wait`.
 
 **Tests.** The last five in `tests/loader/test_weights_alone.py`, and `test_a_trainer_releases_holds_promotes_and_rolls_back_under_traffic`.
+
+**A later regression.** The full tests showed that an unload was dated by its arrival. So a `load` and an `unload` that both awaited a restarted
+loader raced, and the load was refused if it came second. An unload is now dated by its start, and one that awaited the leader refuses no load.
+`test_an_unload_that_awaited_the_loader_refuses_no_load_that_waited_beside_it` holds that.

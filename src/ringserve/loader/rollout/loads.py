@@ -518,7 +518,7 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
     is_way_back = ways_back.after_unload(state, generation)
     if is_way_back or not state.tombstones.covers_generation(generation):
         models.guard(state, request, load.lineage if load else None)
-        retire(review, generation)
+        retire(review, generation, request.age_s)
         note(review, request, "unload", generation)
     elif request.must_note and ("unload", generation) not in (
         (each.action, each.generation) for each in state.events
@@ -527,7 +527,7 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
     return _unloaded(review, generation)
 
 
-def retire(review: Review, generation: int) -> None:
+def retire(review: Review, generation: int, age_s: float = 0) -> None:
     state = review.state
     cleared = ways_back.after_unload(state, generation)
     if generation in state.live and not state.live[generation].failed:
@@ -537,8 +537,10 @@ def retire(review: Review, generation: int) -> None:
             if each.generation != generation and each not in intent.wanted():
                 outcome = f"{UNLOADED} with generation {generation}"
                 review.journal.write(records.LoadStopped(each.generation, outcome))
-        if intent.want != state.intents[lineage].want:
-            intent = order.noted(review, intent, 0, "weights")
+        # Calls that awaited this leader arrive in any order, and an unload that came after such a
+        # load would have left it alone too.
+        if intent.want != state.intents[lineage].want and not order.awaited_leader(review, age_s):
+            intent = order.noted(review, intent, age_s, "weights")
         review.journal.intend(lineage, intent)
     review.journal.retire_generations(generation, generation)
 

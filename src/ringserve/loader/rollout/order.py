@@ -54,6 +54,11 @@ def note(review: Review, lineage: int, request: Change, *choices: Choice) -> Non
     review.journal.intend(lineage, noted(review, intent, request.age_s, *choices))
 
 
+def awaited_leader(review: Review, age_s: float) -> bool:
+    """Whether the open request began before this loader led."""
+    return age_s > 0 and review.asked_at - age_s < review.started_at
+
+
 def _began_at(review: Review, age_s: float) -> float:
     return review.asked_at - age_s + review.unix_offset
 
