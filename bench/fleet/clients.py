@@ -41,6 +41,8 @@ FIRST_TOKEN_COST_S = 0.18
 """A first guess at how long a request is open for each of its tokens."""
 STEERING_S = 40
 """That cost is learned over this long. The first answers meet idle rings, and are left out."""
+FLEX_PROMPT_TOKENS, FLEX_ANSWER_TOKENS = 256, 128
+"""Each varies by up to half."""
 PROGRESS_S = 10
 COUNTS = ("open", "rate", "ended", "good", "failed", "tokens", "answered", "checked", "wrong")
 
@@ -67,6 +69,7 @@ class Player:
         self.numbers = itertools.count((args.shard[0] * 1000 + number) * 10**9)
         self.rng = Random(f"{args.seed}/arrivals/{args.shard[0]}/{number}")
         self.chat = traffic.ChatTraffic(args.seed)
+        self.shares = list(itertools.accumulate(1 / k for k in range(1, len(args.api_key) + 1)))
         self.files = {
             name: files.enter_context((args.folder / f"{name}-{number}.jsonl").open("ab", 0))
             for name in ("requests", "answers", "seconds")
@@ -113,6 +116,8 @@ class Player:
     async def arrive(self):
         due = now()
         async with asyncio.TaskGroup() as conversations:
+            for _ in range(round(self.args.flex / self.parts)):
+                conversations.create_task(self.send_flex())
             while self.rate:
                 due += self.rng.expovariate(self.rate / MIXES["chat"].answer.mean)
                 await asyncio.sleep(due - now())
@@ -122,11 +127,37 @@ class Player:
                     conversation = self.chat.conversation(next(self.numbers))
                     conversations.create_task(self.converse(conversation, due))
 
+    def draw_tenant(self):
+        """The k-th tenant sends in proportion to 1/k."""
+        return self.rng.choices(range(len(self.shares)), cum_weights=self.shares)[0]
+
+    async def send_flex(self):
+        args, rng = self.args, self.rng
+        while self.rate:
+            sizes = FLEX_PROMPT_TOKENS, FLEX_ANSWER_TOKENS
+            prompt, answer = (round(size * rng.uniform(0.5, 1.5)) for size in sizes)
+            turn, tenant = traffic.Turn(0, traffic.words(rng, prompt), answer), self.draw_tenant()
+            messages = [{"role": "user", "content": turn.user}]
+            body = traffic.request_body(args.model, messages, answer) | {"service_tier": "flex"}
+            call, due = Stream(client.Request("", body, api_key=args.api_key[tenant])), now()
+            try:
+                await self.client.run(call)
+            finally:
+                exchange = condensed(call.ended.result())
+                request, _ = summarize(call.ended.result(), 0, turn, due, tenant, 0)
+                fields = msgspec.structs.astuple(request)
+                self.write("requests", Sent(*fields, call.request.gateway, flex=True))
+                if exchange.status == 200:
+                    self.counts["answered"].value += 1
+                    self.write("answers", exchange)
+            if not exchange.text:
+                await asyncio.sleep(float(call.headers.get(b"retry-after", RETRY_S)))
+
     async def converse(self, conversation, due):
         """Refusing must not lighten the load, so only a client that has retried gives up."""
         args, counts = self.args, self.counts
         messages = [{"role": "system", "content": conversation.system}]
-        tenant = conversation.topic % len(args.api_key)
+        tenant = self.draw_tenant()
         previous_tokens, answers = 0, []
         try:
             for turn in conversation.turns:
@@ -355,6 +386,7 @@ def main():
     add("--shard", type=bench_options.shard, default=(0, 1), metavar="I/N")
     add("--seed", type=int, required=True, help="the same on every machine")
     add("--processes", type=int)
+    add("--flex", type=int, default=0, help="closed loops of flex work, of all machines together")
     add("--model", help="its name in requests (default: the oldest)")
     add("--api-key", nargs="+", default=[""], help="several make uneven tenants")
     args = parser.parse_args()

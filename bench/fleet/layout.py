@@ -86,7 +86,7 @@ def main() -> None:
     add("--clients", nargs="+", required=True)
     add("--gateways-per-machine", type=int, default=1)
     add("--layer-mb", type=float, default=3, help="the size of a layer's weights")
-    add("--tenants", type=int, default=3)
+    add("--tenants", type=int, default=3, help="the k-th sends in proportion to 1/k")
     options = vars(parser.parse_args())
     kit = options.pop("kit").resolve()
     keys = {f"t{number}": secrets.token_hex(16) for number in range(options.pop("tenants"))}

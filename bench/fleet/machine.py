@@ -15,7 +15,7 @@ from pathlib import Path
 import psutil
 
 from bench.fleet.cpu import Meter
-from bench.fleet.layout import FIRST_AGENT_PORT, LAYERS, LOADER_PORT, WEIGHTS, Layout
+from bench.fleet.layout import FIRST_AGENT_PORT, LAYERS, LOADER_PORT, MODEL, WEIGHTS, Layout
 from ringserve.log import store
 from ringserve.log.etcd import folders
 from ringserve.protocol.cluster import SETTINGS_FILE
@@ -118,7 +118,7 @@ class Machine:
         options = ["--weights", *self._write_models(), "--url", *layout.urls()]
         options += ["--shard", f"{layout.clients.index(self._name)}/{len(layout.clients)}"]
         options += ["--rate", args.rate, "--seed", args.seed, "--processes", args.processes]
-        options += ["--api-key", *layout.keys.values()]
+        options += ["--flex", args.flex, "--model", MODEL, "--api-key", *layout.keys.values()]
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         for url in layout.urls():
             retry(lambda url=url: direct.open(f"{url}/health", timeout=5).close())
@@ -137,6 +137,7 @@ def main() -> None:
     add("--logs", type=folder, required=True, help="a folder for their logs, and cpu.jsonl")
     add("--listen", help="the address to listen on (default: the machine's name)")
     add("--rate", type=float, default=1000, help="tokens/s that all clients offer at first")
+    add("--flex", type=int, default=0, help="loops of flex work that all clients send beside it")
     add("--seed", type=int, default=1, help="of the traffic; the same on all machines")
     add("--processes", type=int, default=2, help="of this machine's clients")
     args = parser.parse_args()

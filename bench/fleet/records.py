@@ -37,6 +37,8 @@ class Sent(Request):
     """How often it has been refused before."""
     abandoned: bool = False
     """This try brought no event, and the request went on at another gateway."""
+    flex: bool = False
+    """Its answer and its bill are checked, but it has no target."""
 
 
 class Check(msgspec.Struct, frozen=True, array_like=True):

@@ -165,7 +165,7 @@ def main() -> None:
             lines += () if "error" in scene else run.show_phases(scene)
             end += AFTER_RELOAD_S
         if scene["kind"] != "first":
-            due = (r for r in run.requests if start <= r.due < end and not r.abandoned)
+            due = (r for r in run.requests if start <= r.due < end and not (r.abandoned or r.flex))
             if scored := list(map(score.as_if_ended, due)):
                 lines += [*run.show_requests(scored), *run.show_rings(scored, start, end)]
         print(*(f"  {line}" for line in lines), sep="\n")

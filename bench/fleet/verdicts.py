@@ -50,11 +50,17 @@ class Scene(msgspec.Struct, omit_defaults=True):
 def judge_scene(scene, records):
     start, end = scene.start, scene.end + AFTER_RELOAD_S * (scene.kind not in TIMED)
     near = [r for r in records.requests if r.due < end and r.end >= start and not r.abandoned]
+    flex, near = [r for r in near if r.flex], [r for r in near if not r.flex]
     scored = [score.as_if_ended(r) for r in near if r.due >= start]
     if not scored:
         return msgspec.to_builtins(scene) | {"failures": ["no request arrived in it"]}
     figures = msgspec.to_builtins(scene) | _of_span(near, scored, start, end)
     figures["client"] = _of_clients(records.seconds, start, end)
+    if flex:
+        figures["flex"] = {
+            "tokens_per_s": _tokens_per_s(flex, start, end),
+            "failed": Counter(r.error for r in flex if r.error not in (None, UNFINISHED)),
+        }
     good = GOOD.get(scene.kind, 0)
     rules = {
         f"under {good:.0%} good": figures["good_share"] < good,
@@ -85,27 +91,32 @@ def judge_scene(scene, records):
     return figures | {"failures": [failure for failure, holds in rules.items() if holds]}
 
 
+def _overlap(a, b, start, end):
+    return max(0, min(b, end) - max(a, start)) / (end - start)
+
+
+def _tokens_per_s(requests, start, end):
+    streams = (r for r in requests if r.last > r.first)
+    return sum(
+        _overlap(r.first, r.last, start, end) * r.tokens / (r.last - r.first) for r in streams
+    )
+
+
 def _of_span(near, scored, start, end):
     """`near` were open at some time in the span, and `scored` arrived in it."""
-
-    def overlap(a, b):
-        return max(0, min(b, end) - max(a, start)) / (end - start)
 
     def worst(span_s):
         found = score.worst_span(scored, start, end, span_s)
         return found | {"from_s": round(found["from_s"] - start)}
 
     answered = [r for r in scored if r.tokens]
-    streams = [r for r in near if r.last > r.first]
     failed = [r for r in near if r.error and r.error != UNFINISHED]
     spans = score.judge_by(scored, lambda r: int((r.due - start) // 10))
     return {
         **score.judge(scored),
-        "sessions": sum(overlap(r.due, r.end) for r in near),
+        "sessions": sum(_overlap(r.due, r.end, start, end) for r in near),
         "offered_tokens_per_s": sum(r.asked_tokens for r in scored) / (end - start),
-        "tokens_per_s": sum(
-            overlap(r.first, r.last) * r.tokens / (r.last - r.first) for r in streams
-        ),
+        "tokens_per_s": _tokens_per_s(near, start, end),
         "worst_minute": worst(60),
         "worst_10_s": worst(10),
         "good_by_10_s": [round(span["good_share"], 3) for span in spans.values()],

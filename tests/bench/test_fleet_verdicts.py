@@ -125,3 +125,10 @@ def test_records_that_were_cut_short_keep_every_whole_line_through_a_pack(tmp_pa
     assert (len(joined.requests), joined.checks) == (1001, run().checks)
     for got, sent in zip(joined.requests, parts[0].requests + parts[1].requests, strict=True):
         assert astuple(got) == pytest.approx(astuple(sent), abs=1e-4)
+
+
+def test_flex_work_is_counted_apart_and_misses_no_target():
+    slow = run(range(100, 300, 2), flex=True, longest_gap_s=30)
+    figures = judge_scene(Scene("steady", 20, 820, 2, "b"), slow)
+    assert (figures["good_share"], figures["failures"]) == (1, [])
+    assert figures["flex"]["tokens_per_s"] == pytest.approx(100 * 100 / 800)
