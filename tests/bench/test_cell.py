@@ -100,7 +100,7 @@ def test_every_kind_of_wait_lasts_as_long_as_the_slowed_clock_says():
 
 @pytest.mark.slow
 def test_a_slowed_cell_loses_a_host_and_no_stream_or_bill(bench):
-    size = "--rings", 2, "--rate", 100, "--tail", 1, "--seed", 1
+    size = "--rings", 2, "--rate", 100, "--tail", 1, "--seed", 1, "--batch-ms", 8, "--row-us", 40
     figures = bench("cell", *SMALL, *size, "--warm", 5, "--slowed", 2, "--scene", "lose-host")
     [scene] = figures["scenes"]
     assert scene["met"] > scene["lost"] == 0

@@ -97,8 +97,7 @@ WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
         "chat on 32 rings through the scenes of --scene, in slowed time with --slowed",
         _CHAT
         | {"rings": 32, "rate": 3200, "link": (10e9,), "warm": WARM_S, "tail": 8}
-        # Its stages take as long as Tessaly's, with an eighth of the arithmetic.
-        | {"layers": 12, "batch_ms": 8, "row_us": 40, "load_s": 2},
+        | {"load_s": 2},
     ),
     "fleet": (
         "1,000 stages: start, memory, idle CPU, status and unload, and chat with --rate",
