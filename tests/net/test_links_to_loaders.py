@@ -51,8 +51,15 @@ def test_a_node_keeps_a_silent_link_while_it_tries_the_other_loaders(story):
     story(tell)
 
 
-def test_a_node_leaves_a_silent_loader_for_one_that_leads(story):
+def test_a_node_leaves_a_silent_loader_for_one_that_leads(story, monkeypatch):
     async def tell(node, leader, standby):
+        async def dial(node, address, purpose):
+            """The node's first dial of the standby, which it gives up, must not become a link."""
+            if address == standby.address and not standby.leads:
+                raise LinkError("a standby")
+            return await link.dial(node, address, purpose)
+
+        monkeypatch.setattr(redial, "dial", dial)
         heard, first = stay(node), await leader.links.get()
         first.send("the first")
         assert await heard.get() == "the first"
@@ -61,6 +68,35 @@ def test_a_node_leaves_a_silent_loader_for_one_that_leads(story):
         assert await heard.get() == "the next"
         with pytest.raises(LinkError, match="closed"):
             await first.receive(ANY)
+
+    story(tell)
+
+
+@pytest.mark.parametrize("turns", range(6))
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_a_link_that_is_made_just_as_its_dial_is_cancelled_is_closed(
+    story, monkeypatch, is_silent, turns
+):
+    async def tell(node, leader, _):
+        async def dial(node, address, purpose):
+            if address != leader.address:
+                await asyncio.Future()
+            is_made.set()
+            return made
+
+        made, is_made = Mock(), asyncio.Event()
+        monkeypatch.setattr(redial, "dial", dial)
+        dialling = redial.dial_loader(node, "control")
+        if is_silent:
+            dialling = redial._sit_out(Mock(silent_s=1, is_stalled=lambda: False), 1, dialling)
+        task = asyncio.create_task(dialling)
+        await is_made.wait()
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.wait([task])
+        await asyncio.sleep(0)
+        assert made.abort.called == task.cancelled()
 
     story(tell)
 

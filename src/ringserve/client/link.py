@@ -37,7 +37,7 @@ from ringserve.protocol.operator import (
     Status,
 )
 from ringserve.protocol.plan.schema import Plan
-from ringserve.protocol.redial import dial_loader
+from ringserve.protocol.redial import abandon, dial_loader
 from ringserve.system import clock
 from ringserve.system.errors import OptionError, RingserveError
 from ringserve.system.files import write_durably
@@ -186,9 +186,10 @@ class LoaderLink:
                     self.report(f"waiting for a loader: {why}")
                 elif clock.now() >= give_up_at:
                     raise NoLoaderError(f"no loader answers: {why}")
-            return dialling.result()
-        finally:
-            dialling.cancel()
+        except BaseException:
+            abandon(dialling)
+            raise
+        return dialling.result()
 
     def call_ledger(
         self, query: usage.OperatorToLedger, most_lines: float = float("inf")

@@ -58,6 +58,12 @@ def _is_shared(identity: Identity, address: str) -> bool:
     return len(identity.cluster.settings.loaders) == 1 and address not in _sole
 
 
+def abandon(dialling: asyncio.Future[Link]) -> None:
+    """Cancel a dial, or close its link if it is too late for that."""
+    if not (dialling.cancel() or dialling.cancelled() or dialling.exception()):
+        dialling.result().abort()
+
+
 async def _dial_shared(identity: Identity, address: str, purpose: Purpose) -> Link:
     """Fail only with the first dial. It is kept, since a loader that is only busy answers it."""
     made: list[Link] = []
@@ -125,18 +131,15 @@ async def dial_loader(
         # All at once, because a paused loader accepts the connection and then says nothing.
         loaders = identity.cluster.settings.loaders
         tries = [asyncio.create_task(keep_trying(at)) for at in loaders]
-        done: set[asyncio.Task[Link]] = set()
         try:
-            while not done and loaders == identity.cluster.settings.loaders:
+            while loaders == identity.cluster.settings.loaders:
                 done, _ = await asyncio.wait(tries, timeout=CHECK_S, return_when="FIRST_COMPLETED")
+                if done:
+                    tries.remove(first := done.pop())
+                    return first.result()
         finally:
             for task in tries:
-                task.cancel()
-        if done:
-            link, *spare = (task.result() for task in done)
-            for other in spare:
-                other.abort()
-            return link
+                abandon(task)
 
 
 async def stay_with_loader(
@@ -197,6 +200,7 @@ async def _sit_out(link: Link, silent_s: float, dialling: Awaitable[Link]) -> li
                 link.abort()
                 break
             await asyncio.wait([other], timeout=STALL_POLL_S)
-        return [other.result()] if other.done() else []
-    finally:
-        other.cancel()
+    except BaseException:
+        abandon(other)
+        raise
+    return [] if other.cancel() else [other.result()]
