@@ -100,7 +100,7 @@ class Gateway:
         self.api_keys: KeysFile | None = None
         """For the loader. The shell keeps it up to date."""
         self._address = ""
-        self._silences = Silences(self.tally)
+        self.silences = Silences(self.tally)
         self._dialled: dict[str, str] = {}
         self._unreachable: dict[str, Unreachable] = {}
         self._heard_at: dict[str, float] = {}
@@ -353,7 +353,7 @@ class Gateway:
         if view.sessions and silent_s > min(view.lease_s / 2, SILENT_S):
             return True
         excused_s = max(0, late_s) + (0 if view.report.running else REPORT_S)
-        if view.sessions and self._silences.is_left(now, view, silent_s - excused_s):
+        if view.sessions and self.silences.is_left(now, view, silent_s - excused_s):
             return True
         return now - view.heard_at > min(view.lease_s, SILENT_S)
 
@@ -383,9 +383,9 @@ class Gateway:
         was_expected = view.expected
         last = view.report
         has_left = (report.handed_over, report.closed) != (last.handed_over, last.closed)
-        self._silences.hear(now, view, report)
+        self.silences.hear(now, view, report)
         self.rings.hear(now, view, report)
-        is_healthy = report.healthy and not self._silences.is_left(now, view, report.unanswered_s)
+        is_healthy = report.healthy and not self.silences.is_left(now, view, report.unanswered_s)
         for key, rows in report.conversations:
             self.router.homes.note(key, view.id, rows)
         elsewhere = all_held_elsewhere(self.rings, view)

@@ -248,6 +248,8 @@ class Shell:
             self._core.saturation.tick(now, late_s, time.thread_time())
             self._core.tick(now)
             self._act()
+            while notes := self._core.silences.notes:
+                log.info("%s", notes.popleft())
             self._settings.access_log.tick()
             if late_s > PAUSE_S:
                 for connection in self._site.connections:

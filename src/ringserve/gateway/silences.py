@@ -8,8 +8,11 @@ changes no answer and no bill. It does cost the other rings' prefill time, which
 - Only a small share of the rings is left early at a time.
 """
 
+from collections import deque
+
 from ringserve.gateway.rings import RingView
 from ringserve.gateway.tally import Tally
+from ringserve.protocol.fence import written_name
 from ringserve.protocol.sessions import RingReport
 
 REPORT_S = 0.25
@@ -22,11 +25,14 @@ READ_S = 4.0
 EARLY_SHARE = 0.03
 """At most this share of a generation's rings, or one, is left early in `EARLY_SPAN_S`."""
 EARLY_SPAN_S = 3.0
+MAX_NOTES = 100
 
 
 class Silences:
     def __init__(self, tally: Tally) -> None:
         self._tally = tally
+        self.notes: deque[str] = deque(maxlen=MAX_NOTES)
+        """For the log."""
         self._pauses: dict[str, tuple[float, float]] = {}
         """By head, so that it outlasts a reload: its longest recent pause, and when that ended."""
 
@@ -36,6 +42,10 @@ class Silences:
         if last.healthy and report.healthy and not report.unanswered_s:
             skipped_s = 0 if last.running and report.running else REPORT_S
             paused_s = max(last.unanswered_s, now - view.heard_at - skipped_s)
+            if paused_s > OVERDUE_S and view.heard_at:
+                there_s = max(last.unanswered_s, report.asked_at - last.asked_at - skipped_s)
+                times = f"{paused_s:.2f} s ({there_s:.2f} by its head)"
+                self.notes.append(f"ring {written_name(view.id.ring)} paused for {times}")
             if self._longest_pause_s(now, view) < paused_s < view.lease_s:
                 self._pauses[view.head] = paused_s, now
 
@@ -50,7 +60,10 @@ class Silences:
         rows_per_s = sum(each.report.rows_per_s for each in others if each.usable)
         has_room = view.report.held_rows < READ_S * rows_per_s
         is_left = has_room and lately_broken < max(1, EARLY_SHARE * len(view.generation.rings))
-        self._tally.rings_left_early += is_left
+        if is_left:
+            self._tally.rings_left_early += 1
+            name, streams = written_name(view.id.ring), len(view.sessions)
+            self.notes.append(f"left ring {name} after {silent_s:.2f} s, with {streams} sessions")
         return is_left
 
     def _longest_pause_s(self, now: float, view: RingView) -> float:
