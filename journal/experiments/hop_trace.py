@@ -1,14 +1,13 @@
 #!/usr/bin/env python3
-"""Account for the time between one stage's end and the next one's start, on one computer.
+"""Account for every millisecond of a microbatch's period, hop by hop, on one computer.
 
-    TRIPS=FOLDER ringserve bench chat --link 10 --command journal/experiments/hop_trace.py
+    TRIPS=FOLDER bench/headline.py '10:4300 --command journal/experiments/hop_trace.py'
     journal/experiments/hop_trace.py report FOLDER [FROM TO]    (shares of the run)
 
-As a command it is `ringserve`, with notes of the time in mapped files. A batch is known by its
-first row's session and position. The Tessaly profile's costs are assumed.
+As a command it is `ringserve`, with notes of the time in mapped files. A step is known by its
+first row's session and position. The Tessaly profile's costs and 10 Gbit/s are assumed.
 """
 
-import asyncio
 import bisect
 import itertools
 import mmap
@@ -16,159 +15,249 @@ import os
 import struct
 import sys
 from collections import defaultdict
+from functools import partial
 from pathlib import Path
 
-NOTE = struct.Struct("<dQIBBBH")
-EVENTS = "-", "given", "start", "computed", "end", "whole", "returned", "said"
+NOTE = struct.Struct("<BBQIH7d")
+KINDS = "-", "decode", "prefill", "layer", "whole", "sent", "back", "said", "loop"
+EVENTS = "from_peer", "from_gateway", "stage_said", "batch_arrived", "tick", "wake", "_drain"
+FIXED_S, ROW_S, WIRE_S, LAYERS = 0.008, 40e-6, 13.8e-6, 8
 files = {}
 
 
 def patch():
-    import numpy as np
-
-    from ringserve.host.agent import pipeline
+    from ringserve.head import epoch
+    from ringserve.host.agent import core as agent
+    from ringserve.host.agent import pipeline, shell
+    from ringserve.host.net import records
     from ringserve.host.stage import core, process
     from ringserve.rows import ENTRY
     from ringserve.system.clock import now
 
-    def note(event, key, stage, rows, at=None):
+    offsets = [ENTRY.fields[name][1] for name in ("session", "position")]
+
+    def note(kind, stage, key, rows, *times):
         pid = os.getpid()
         if pid not in files:
             file = os.open(f"{os.environ['TRIPS']}/{pid}", os.O_RDWR | os.O_CREAT)
-            os.ftruncate(file, 1 << 25)
+            os.ftruncate(file, 1 << 26)
             files[pid] = mmap.mmap(file, 0), itertools.count(0, NOTE.size)
         memory, places = files[pid]
-        fields = key[0], key[1], key[2], EVENTS.index(event), stage, rows
-        NOTE.pack_into(memory, next(places), at or now(), *fields)
-
-    def later(*arguments):
-        asyncio.get_running_loop().call_later(0.005, note, *arguments)
+        times += (0,) * (7 - len(times))
+        NOTE.pack_into(memory, next(places), KINDS.index(kind), stage, *key, rows, *times)
 
     def key_of(table):
-        row = np.frombuffer(table, ENTRY, 1)[0]
-        return int(row["session"]), int(row["position"]), int(row["flags"]) & 1
+        return *struct.unpack_from("<Q", table, offsets[0]), *struct.unpack_from(
+            "<I", table, offsets[1]
+        )
 
     def wrap(owner, name):
         old = getattr(owner, name)
         return lambda new: setattr(owner, name, lambda *a, **k: new(old, *a, **k))
 
-    stage, times, pending = [0], {}, []
+    stage, seen = [0], {"flagged": 0}
 
     @wrap(process, "_lock_slot")
     def _(old, job):
         stage[0] = job.index
         old(job)
 
-    @wrap(core.StageCore, "_compute")
-    def _(old, self, run):
-        """The step before is noted only now, when nothing waits for this stage."""
-        for event, at in times.items():
-            note(event, *pending, at)
-        result = old(self, run)
-        rows = sum(each[1] for each in run.batches)
-        pending[:] = key_of(self._io._arena.frame(*run.batches[0])), stage[0], rows
-        times["given"] = run.sent_at
-        return result
+    @wrap(core.StageCore, "_take")
+    async def _(old, self, order):
+        taken = now()
+        await old(self, order)
+        if work := seen.pop("work", None):
+            times = (
+                order.sent_at,
+                taken,
+                order.rows_due_at,
+                *seen["times"],
+                max(seen["flagged"], seen["times"][2]),
+            )
+            kind = "decode" if work.tables[0]["flags"][0] & 1 else "prefill"
+            note(kind, stage[0], seen["key"], work.rows, *times)
+
+    @wrap(core.StageCore, "_advance")
+    async def _(old, self, work, started, slowdown):
+        seen["own"] = work
+        await old(self, work, started, slowdown)
+        if work.step.stop:
+            note("layer", stage[0], (0, 0), work.rows, *seen["times"])
+        else:
+            seen["work"] = work
+
+    @wrap(process._BlockingIO, "__init__")
+    def _(old, self, *arguments):
+        old(self, *arguments)
+        set_flag = self.set_flag
+
+        def flagged(flag):
+            seen["flagged"] = now()
+            set_flag(flag)
+
+        self.set_flag = flagged
 
     async def wait_for_device(self, started, *more):
-        times.update(start=started, computed=now())
+        seen["key"] = key_of(seen["own"].tables[0])
+        computed = now()
         self._layers.wait(started, *more)
-        times["end"] = now()
+        seen["times"] = started, computed, now()
 
     process._BlockingIO.wait_for_device = wait_for_device
 
     @wrap(pipeline.Pipeline, "_return")
     def _(old, self, step, done, at):
         old(self, step, done, at)
-        later("said", (0, 0, not step.buffers[0].batch.lane), 11, 0, at)
+        if step.buffers[0].batch.lane is epoch.Lane.DECODE:
+            note("said", 0, (step.buffers[0].batch.number, 0), 0, at)
 
-    @wrap(pipeline.Pipeline, "receive_returned")
-    def _(old, self, returned, at):
-        old(self, returned, at)
-        later("returned", (0, 0, not returned.batches[0][0]), 0, 0, at)
+    @wrap(epoch.Epoch, "send")
+    def _(old, self, step, epochs, at):
+        batches = old(self, step, epochs, at)
+        if step.is_microbatch:
+            pace = self.work.pace
+            figures = step.waited_s, pace.budget.overhead_s, step.largest.rows, batches[0][0].number
+            count = pace.microbatches.number
+            note("sent", count, key_of(batches[0][1]), step.size.rows, at, *figures)
+        return batches
 
-    from ringserve.host.net import records
+    @wrap(epoch.Epoch, "receive")
+    def _(old, self, lane, number, at):
+        flight = old(self, lane, number, at)
+        if flight and flight.spans and lane == epoch.Lane.DECODE:
+            note("back", 0, key_of(flight.table), 0, at)
+        return flight
+
+    def timed(number, old, self, *arguments):
+        began = now()
+        old(self, *arguments)
+        note("loop", number, (os.getpid(), 0), 0, began, now())
+
+    for number, name in enumerate(EVENTS):
+        wrap(shell.Shell if name == "_drain" else agent.AgentCore, name)(partial(timed, number))
 
     @wrap(records.Inbox, "_end")
     def _(old, self, arrival, whole):
         batch, at = arrival.batch, now()
-        table = bytes(arrival.pool.frame(arrival.index, 1, 0)[: ENTRY.itemsize])
+        key = key_of(arrival.pool.frame(arrival.index, 1, 0))
         old(self, arrival, whole)
-        note("whole", key_of(table), batch.stage, batch.rows, at)
+        note("whole", batch.stage, key, batch.rows, at)
 
 
-def report(folder, first="0.5", last="0.9"):
+def read(folder):
+    notes = defaultdict(list)
+    for path in Path(folder).glob("[0-9]*"):
+        data = path.read_bytes()
+        for kind, *fields in NOTE.iter_unpack(data[: len(data) // NOTE.size * NOTE.size]):
+            if not kind:
+                break
+            notes[KINDS[kind]].append(fields)
+    return notes
+
+
+def report(folder, first="0.45", last="0.85"):
     import numpy as np
 
-    steps, loose = defaultdict(dict), defaultdict(list)
-    for path in Path(folder).iterdir():
-        data = path.read_bytes()
-        for at, *key, event, stage, rows in NOTE.iter_unpack(data[: -(len(data) % NOTE.size)]):
-            if not at:
-                break
-            if EVENTS[event] in ("said", "returned"):
-                loose[EVENTS[event], key[2]].append(at)
-            else:
-                step = steps[(*key, stage)]
-                step.update({EVENTS[event]: at, "decode": key[2]})
-                if EVENTS[event] == "end":
-                    step["rows"] = rows
-    ran = {key: step for key, step in steps.items() if "end" in step}
-    began, ended = (f(step["end"] for step in ran.values()) for f in (min, max))
+    notes = read(folder)
+    steps = {(index, *key): (rows, *times) for index, *key, rows, times in _split(notes["decode"])}
+    whole = {(index, *key): times[0] for index, *key, _, times in _split(notes["whole"])}
+    back = {tuple(key): times[0] for _, *key, _, times in _split(notes["back"])}
+    said = {number: times[0] for _, number, _, _, times in _split(notes["said"])}
+    busy = defaultdict(list)
+    for kind, (start, end) in ("decode", (3, 6)), ("prefill", (3, 6)), ("layer", (0, 2)):
+        for index, _, _, rows, times in _split(notes[kind]):
+            busy[index].append((times[start], times[end], kind, rows))
+    for spans in busy.values():
+        spans.sort()
+    began, ended = (f(times[0] for *_, times in _split(notes["sent"])) for f in (min, max))
     low, high = (began + float(share) * (ended - began) for share in (first, last))
-    parts, device = defaultdict(list), defaultdict(float)
-    stages = 1 + max(key[3] for key in ran)
-    for index in range(stages):
-        own = sorted((s for key, s in ran.items() if key[3] == index), key=lambda s: s["start"])
-        for before, step in itertools.pairwise(own):
-            step["before"] = before
-            if low < step["start"] < high:
-                lane = "decode" if step["decode"] else "prefill"
-                gap = step["start"] - before["end"]
-                over = step["end"] - step["start"] - 0.008 - step["rows"] * 40e-6
-                device[f"{lane} fixed"] += 0.008
-                device[f"{lane} rows"] += step["rows"] * 40e-6
-                device[f"{lane} overrun"] += over
-                device["gaps under 1 ms" if gap < 0.001 else "longer gaps"] += gap
-                parts[f"{lane} step: rows / 1000"].append(step["rows"] / 1e6)
-                parts[f"{lane} step: real arithmetic"].append(step["computed"] - step["start"])
-                parts[f"{lane} step: overrun"].append(over)
-                if step["given"] < before["end"] and not step["decode"]:
-                    parts["gap before a prefill step that was handed out ahead"].append(gap)
-    for times in loose.values():
-        times.sort()
-    for (*key, index), step in ran.items():
-        sent = ran.get((*key, index - 1))
-        if not (step["decode"] and sent and low < step["start"] < high):
+
+    def behind(index, start, end):
+        """What the stage did between those times."""
+        spent, spans = {"decode": 0, "prefill": 0}, busy[index]
+        at = bisect.bisect_left(spans, (end,))
+        for other, until, kind, _ in spans[max(0, at - 30) : at]:
+            overlap = max(0, min(until, end) - max(other, start))
+            spent["decode" if kind == "decode" else "prefill"] += overlap
+        return spent
+
+    parts, hops, trips = defaultdict(list), defaultdict(list), []
+    for count, *key, rows, (sent, waited, believed, largest, number, *_) in _split(notes["sent"]):
+        own = [steps.get((index, *key)) for index in range(len(busy))]
+        if not (low < sent < high and all(own) and tuple(key) in back and rows <= 256):
             continue
-        here, kind = sent["end"], "within a host"
-        if "whole" in step:
-            here, kind = step["whole"], "between hosts"
-            parts[f"{kind}: 1 the wire at 10 Gbit/s"].append(step["rows"] * 13.8e-6)
-            parts[f"{kind}: 2 more until whole"].append(here - sent["end"] - step["rows"] * 13.8e-6)
-        free = max(here, step["before"]["end"])
-        for lane, name in enumerate(("prefill", "decode")):
-            parts[f"{kind}: 3 behind {name}"].append(
-                (free - here) * (step["before"]["decode"] == lane)
-            )
-        given = max(free, step["given"])
-        parts[f"{kind}: 4 the agent was late"].append(given - free)
-        parts[f"{kind}: 5 the stage wakes"].append(step["start"] - given)
-        parts[f"{kind}: in all"].append(step["start"] - sent["end"])
-        if index == stages - 1 and (origin := ran.get((*key, 0))):
-            at = step["end"]
-            for name in "said", "returned":
-                then = loose[name, 1][bisect.bisect(loose[name, 1], at)]
-                parts[f"way back: {name}"].append(then - at)
-                at = then
-            parts["trip"].append(at - origin["start"])
-            if again := ran.get((key[0], key[1] + 1, 1, 0)):
-                parts["wait at the head"].append(again["start"] - at)
-    print(f"{'ms':52}  count    mean     p10     p50     p90     p99")
+        trip, here = defaultdict(float), sent
+        for index, (_, given, taken, _, started, computed, _, flagged) in enumerate(own):
+            left, where = here, "b within a host" if index else "a at the first stage"
+            if (index, *key) in whole:
+                here, where = whole[index, *key], "c between hosts"
+                trip[f"{where}: the link, beyond the wire's time"] += here - left - rows * WIRE_S
+                left += rows * WIRE_S
+            spent = behind(index, here, started)
+            for lane, seconds in spent.items():
+                trip[f"{where}: behind {lane}"] += seconds
+            late = min(max(given, here), started)
+            idle = late - here - sum(behind(index, here, late).values())
+            trip[f"{where}: idle, with no order yet"] += idle
+            trip[f"{where}: idle, waking"] += started - here - sum(spent.values()) - idle
+            if not index:
+                parts["(the head's Python, from tokens to the order)"].append(given - sent)
+            trip["d steps overrun"] += flagged - started - FIXED_S - rows * ROW_S
+            parts["(a step's real arithmetic)"].append(computed - started)
+            parts["(an order waits for its stage to read it)"].append(taken - given)
+            hops[index].append(started - left)
+            here = flagged
+        heard = said.get(int(number), here)
+        trip["e the last stage to its agent"] = heard - here
+        trip["e that agent to the head"] = back[tuple(key)] - heard
+        trip["lost in all"] = sum(trip.values())
+        trip["(waited at the head, by its own count)"] = waited
+        trip["(the head's overhead_s)"] = believed
+        trip["(smaller than the largest in the ring)"] = (largest - rows) * (
+            len(own) * ROW_S + 5 * WIRE_S
+        )
+        trip["(the trip)"] = back[tuple(key)] - sent
+        for name, seconds in trip.items():
+            parts[name].append(seconds)
+        trips.append((rows, count))
+    print(f"{'ms a trip':56}  count    mean     p10     p50     p90     p99")
     for name, seconds in sorted(parts.items()):
         figures = np.mean(seconds), *np.percentile(seconds, (10, 50, 90, 99))
-        print(f"{name:52}{len(seconds):7}", *(f"{x * 1e3:7.3f}" for x in figures))
-    print({name: f"{s / stages / (high - low):.1%}" for name, s in sorted(device.items())})
+        print(f"{name:56}{len(seconds):7}", *(f"{x * 1e3:7.2f}" for x in figures))
+    print("lost before each stage:", *(f"{1e3 * np.mean(each):.2f}" for each in hops.values()))
+    rows, counts = np.array(trips).T
+    period = np.mean(counts) * (high - low) / len(trips)
+    print(f"rows {rows.mean():.0f} ± {rows.std():.0f}, microbatches {counts.mean():.1f},", end=" ")
+    print(f"period {1e3 * period:.0f} ms, {rows.sum() / (high - low):.0f} tokens/s")
+    device = defaultdict(float)
+    for spans in busy.values():
+        for before, (start, end, kind, rows) in itertools.pairwise(spans):
+            if low < start < high:
+                lane, share = ("prefill", 1 / LAYERS) if kind == "layer" else (kind, 1)
+                device[f"{lane} fixed"] += share * FIXED_S
+                device[f"{lane} rows"] += share * rows * ROW_S
+                device[f"{lane} overrun"] += end - start - share * (FIXED_S + rows * ROW_S)
+                gap = start - before[1]
+                size = "under 0.5" if gap < 5e-4 else "under 5" if gap < 5e-3 else "over 5"
+                device[f"gaps {size} ms, {before[2]} to {kind}"] += gap
+    for name, seconds in sorted(device.items()):
+        print(f"{name:44}{seconds / len(busy) / (high - low):6.1%}")
+    loops = defaultdict(list)
+    for event, pid, _, _, (start, end, *_) in _split(notes["loop"]):
+        if low < start < high:
+            loops[pid, EVENTS[event]].append(1e3 * (end - start))
+    head = next(pid for pid, event in loops if event == "from_gateway")
+    for who in head, sorted({pid for pid, _ in loops})[3]:
+        for event in EVENTS:
+            if ms := loops[who, event]:
+                name = "the head's" if who == head else "a follower's"
+                print(f"{name} {event:16}{len(ms) / (high - low):5.0f} a second,", end=" ")
+                print(f"{sum(ms) / (high - low):5.1f} ms; p50, p90, p99, most", end=" ")
+                print(*(f"{x:.2f}" for x in np.percentile(ms, (50, 90, 99, 100))))
+
+
+def _split(notes):
+    return ((*fields[:4], fields[4:]) for fields in notes)
 
 
 if __name__ == "__main__":

@@ -134,9 +134,10 @@ class Head:
         """Whether an answer runs, has not reached its gateway, or may yet be resumed."""
         if (service := self._service) is None:
             return False
-        was_cut = service.holding.was_cut or service.cuts.any_asks
-        awaits_client = self.closing.lingers and not self.closing.closed and was_cut
-        return not service.is_empty or service.holding.is_needed or awaits_client
+        if not service.is_empty or service.holding.is_needed:
+            return True  # Every event asks, so only a head with no streams may look through them.
+        may_wait = self.closing.lingers and not self.closing.closed
+        return may_wait and (service.holding.was_cut or service.cuts.any_asks)
 
     # Epochs
 
