@@ -4,13 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.head.handover import bitmap_of
-from ringserve.host.agent.slot import STRANGERS_S
-from ringserve.host.stage.messages import Ready
+from ringserve.host.stage.messages import Done, Ready
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import Claim, Heartbeat, Lane
 from tests.head.ring import Pipeline
-from tests.known.marks import known
 from tests.safeguards.moving import draining
 from tests.safeguards.rig import EPOCH, MOVED, RING, Follower, assignment
 
@@ -40,6 +38,8 @@ def beside(agent, head):
     old = assignment("h1 h2 h3", RING).loads
     agent.call("assign", SIGNER.sign(replace(known, loads=old + known.loads, seal=None)))
     agent.call("stage_said", newer, 1, Ready())
+    for number, after in enumerate([None, (1, 1)], 1):
+        agent.call("from_peer", head, Heartbeat(newer, (1, number), after))
     agent.arrive(0, ring=newer, probe=True, host=head)
     return newer
 
@@ -50,28 +50,27 @@ def test_a_head_hears_of_the_prefill_of_a_head_on_another_host(agent, head):
     assert not agent.heartbeat().has_strangers
     agent.arrive(0, ring=newer, lane=Lane.PREFILL, host=head)
     assert agent.heartbeat().has_strangers == (head == "h7")
-    agent.now += STRANGERS_S
+    for _ in ("the probe", "the prefill"):
+        agent.call("stage_said", newer, 1, Done(0.001, [[]]))
     assert not agent.heartbeat().has_strangers
+
+
+def gap_beside(has_strangers):
+    """The mean gap of some streams, whose head hears this function of the time."""
+    ring = Pipeline(4, step_s=0.008)
+    heard = ring.head.heartbeat_returned
+    ring.head.heartbeat_returned = lambda heartbeat, *rest: heard(
+        replace(heartbeat, has_strangers=has_strangers(ring.now)), *rest
+    )
+    streams = [ring.ask(10, 100) for _ in range(60)]
+    ring.run_dry()
+    assert all(each.good for each in streams)
+    return (streams[0].times[-1] - streams[0].times[0]) / 99
 
 
 def test_decode_then_takes_only_the_time_that_keeps_its_streams_on_target():
-    def gap(has_strangers):
-        ring = Pipeline(4, step_s=0.008)
-        heard = ring.head.heartbeat_returned
-        ring.head.heartbeat_returned = lambda heartbeat, *rest: heard(
-            replace(heartbeat, has_strangers=has_strangers), *rest
-        )
-        streams = [ring.ask(10, 100) for _ in range(60)]
-        ring.run_dry()
-        assert all(each.good for each in streams)
-        return (streams[0].times[-1] - streams[0].times[0]) / 99
-
-    assert gap(False) < 0.06 < 0.15 < gap(True)
+    assert gap_beside(lambda now: False) < 0.06 < 0.15 < gap_beside(lambda now: True)
 
 
-@known("a heartbeat says only whether another head has had prefill, and not how much")
-def test_one_short_prompt_of_another_head_slows_no_stream_for_long(agent):
-    newer = beside(agent, "h7")
-    agent.arrive(0, ring=newer, lane=Lane.PREFILL, host="h7")
-    agent.now += 5
-    assert not agent.heartbeat().has_strangers
+def test_one_short_prompt_of_another_head_slows_no_stream_for_long():
+    assert gap_beside(lambda now: now % 2 < 0.25) < 0.06

@@ -13,6 +13,5 @@ another first host, and two models that share only later hosts. In the script, 1
 
 **Tests.** `test_a_head_hears_of_the_prefill_of_a_head_on_another_host` and `test_decode_then_takes_only_the_time_that_keeps_its_streams_on_target`.
 
-**Cost.** While either head has prompts, the other's streams run at about `token_gap_ms`, even if the devices have time to spare.
-That is a new, open bug: `test_one_short_prompt_of_another_head_slows_no_stream_for_long`. A tester saw a
-draining stream fall from 41 to 5 tokens a second. The heartbeat should carry how much prefill there is.
+**Cost.** The other head's streams then ran at about `token_gap_ms`, even if the devices had time to spare. [That is mended](another-heads-prompt-slows-streams.md),
+and the note now says whether the prefill is present.

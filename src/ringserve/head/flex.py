@@ -30,6 +30,8 @@ LONE_DECODE = 0.4
 LONE_AIM = 0.95
 """With no other work: the share of the time that decode aims for, and its longest period as a share
 of the inter-token target."""
+FEW_STRANGERS = 1e-4
+"""Another head's prefill has then not been seen for several seconds."""
 PATIENCE_S = 20.0
 PATIENT_STALL = 1 / 3
 """Chat has least time to spare as a drain begins, so nothing is promoted for this long, or for this
@@ -50,7 +52,7 @@ def next_step(epochs: Sequence[Epoch], flying_rows: float, now: float) -> list[N
     for epoch in sorted(wanting, key=lambda each: (not each.work.drained_s, each.prefill_rows)):
         work, budget = epoch.work, epoch.work.pace.budget
         queue = work.devices.flex
-        is_alone = not (any(work.devices.tenants) or work.regulator.has_strangers)
+        is_alone = not (any(work.devices.tenants) or work.regulator.strangers > FEW_STRANGERS)
         if epoch.in_flight >= MAX_BATCHES_IN_FLIGHT // 2:
             continue
         if is_alone and (spans := _microbatch(epoch)):

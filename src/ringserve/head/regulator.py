@@ -20,6 +20,7 @@ MOST_FREE = 0.6
 """Prefill stands still during decode, so more would make even a lone prompt slow."""
 FREE_BESIDE_FLEX = 0.25
 """While flex work waits, decode takes more than this only to meet its aim."""
+STRANGERS_S = 1.0
 SHORT_S = 3.0
 """The cache counts as short of room for this long after a prompt has found none."""
 STRETCH = 5
@@ -49,7 +50,10 @@ class Regulator:
         self.gaps = 0
         """The gaps between tokens that have begun since the last tick."""
         self.has_strangers = False
-        """See `Heartbeat`. Their prefill is in no queue here, so decode leaves all that it can."""
+        """See `Heartbeat`."""
+        self.strangers = 0.0
+        """The recent share of the time in which that held. Their prefill is in no queue here, and
+        is present for longer when decode holds it up. So decode leaves more until it passes."""
         self._sized_for: object = None
 
     def follow(self, costs: RingCosts, limits: Limits) -> None:
@@ -78,7 +82,7 @@ class Regulator:
         is_pressed = self.wait_s > PRESSED * pace.budget.limits.first_token_s and not is_short
         aim = CONTESTED_AIM if self._is_contested else PRESSED_AIM if is_pressed else USUAL_AIM
         free = self._free * (aim == USUAL_AIM) if has_prefill else 1
-        free *= not self.has_strangers
+        free = min(free, 1 - PREFILL_ROOM * self.strangers)
         if self._sized_for != (facts := (streams, free, aim)):
             self._sized_for = facts
             others = devices.load_beside(pace)
@@ -94,6 +98,7 @@ class Regulator:
 
     def tick(self, limits: Limits, passed_s: float, now: float) -> None:
         pace, devices = self._pace, self._queues.devices
+        self.strangers += (self.has_strangers - self.strangers) * min(1, passed_s / STRANGERS_S)
         self._blocked = sum(each.lacks_room for each in devices.waiting)
         self._short_s = SHORT_S if self._blocked else self._short_s - passed_s
         self._decode_share = shares.divide(devices, pace, now, self._queues.unserved_s)

@@ -190,7 +190,7 @@ class Heartbeat(Struct, frozen=True, tag=True):
     size: CacheSize | None = None
     tier: TierRoom = TierRoom()
     has_strangers: bool = False
-    """A head that has another first device has lately had prefill on one of this ring's."""
+    """A head that has another first device has prefill on one of this ring's."""
 
     def stage_costs(self) -> list[StageCost]:
         """By stage index."""

@@ -146,7 +146,6 @@ class Pipeline:
             queue.expected[batch.lane] += 1
             queue.lanes[batch.lane].append(buffer)
             buffer.queued_at = now
-            queue.prefill_at = now if batch.lane is Lane.PREFILL else queue.prefill_at
             # The rest of a step from another host may be long in coming.
             if not batch.follows or batch.stage - 1 not in self.queues:
                 self.slots[batch.stage].dispatch(now)

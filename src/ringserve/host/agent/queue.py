@@ -1,6 +1,5 @@
 """The batches that wait for one stage, under one placement."""
 
-import math
 from collections import deque
 from itertools import islice
 from typing import Protocol
@@ -37,8 +36,12 @@ class StageQueue:
         """A step that the stage could not start. It runs next."""
         self.paused: list[Buffer] = []
         """A prefill step that has passed some of the stage's layers."""
-        self.prefill_at = -math.inf
-        """When a prefill batch last arrived."""
+
+    def has_prefill(self, now: float) -> bool:
+        """Whether some runs, or waits only for its turn."""
+        is_running = any(s.is_prefill and s.owner is self.pipeline for s in self.stage.all_steps)
+        has_some = is_running or self.paused or self.lanes[Lane.PREFILL]
+        return bool(has_some) and self.lease.holds(now) and not self.stage.overdue_s
 
     @property
     def waiting(self) -> list[Buffer]:

@@ -28,7 +28,6 @@ from ringserve.protocol.ring import LEAD_S, Lane
 TIMER_ERROR_S = 0.002
 """How early a timer may fire."""
 STARVED_TARGETS = 3
-STRANGERS_S = 10.0
 
 
 class DeviceSlot:
@@ -48,9 +47,8 @@ class DeviceSlot:
         return any(queue.handed_back for queue in self.queues)
 
     def has_strangers(self, head: str, now: float) -> bool:
-        """Whether a head on another host than this one has lately sent prefill here."""
-        recent = (queue for queue in self.queues if now < queue.prefill_at + STRANGERS_S)
-        return any(queue.pipeline.member.ring.head != head for queue in recent)
+        """Whether prefill from a head on another host than this one waits or runs here."""
+        return any(q.pipeline.member.ring.head != head and q.has_prefill(now) for q in self.queues)
 
     def start_stages(self, now: float) -> None:
         """Those with kept memory go first, since only then does the device know what is free."""
