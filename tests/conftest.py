@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from hypothesis import HealthCheck, settings
 
 from ringserve.loader.journal import head_memo
 from ringserve.protocol.cluster import Cluster
@@ -30,6 +31,16 @@ The few tests that run a cluster or a long search with no fixture are marked `sl
 _running = []
 # A shell's background job ignores SIGINT, and so would every command that a test interrupts.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+# Property tests are seeded and untimed. `--hypothesis-profile default` draws fresh examples.
+settings.register_profile(
+    "seeded",
+    settings(),
+    derandomize=True,
+    database=None,
+    deadline=None,
+    suppress_health_check=[HealthCheck.too_slow],
+)
+settings.load_profile("seeded")
 
 
 @pytest.hookimpl(tryfirst=True)
