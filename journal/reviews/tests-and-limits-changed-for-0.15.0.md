@@ -62,3 +62,25 @@ A limit is something that no design could avoid, or a stated size with a quick r
 | A file changes under the same validator, clones share an address, a spare copy hides a head, a standby is slow, or only a standby loader has a folder. | Rejected. None was shown to be unavoidable. They are open bugs. |
 | An official client misses a cut within a write, or a crash and a damaged rollback journal leave a wrong cache. | Rejected. Only the journal named them. They are open bugs. |
 | Stolen credentials and `release` tokens can do more than their roles need. | These older limits were bugs, and are now open bugs. |
+
+## What the first reading left out
+
+Another model, which wrote none of these either, read them at `47f41815`. Its verdicts come from reading, unless a row says otherwise.
+
+| What changed | Verdict |
+|---|---|
+| **Tests and checkers** | |
+| `4cc44ba9`: the test of a cut that Node sees has new parameters. | Stricter. Its three old cases keep their routes. |
+| `9551e653`: a lost disk excuses only the requests that had begun, and that no complete report had collected. | Stricter. The one new allowance is for clock skew, which is zero unless several machines' records are merged. |
+| `9551e653`: the record's excuses for lost rows and for a model with no name count the hosts that were seen. | Stricter, and the same as before if no host was seen. The second excuse is still wider than needed since `33e88e40`, in which gateways log the name. A test in `test_models.py` demands the name in that scene. |
+| `33e88e40`: a random export gives `--by` last. | As strict. The judge finds the report of all usage by its first words, and could have taken a random period for it. |
+| `eeb5d743`: `room_for` collects garbage, and a room of no files is a limit of zero. | The limit is as strict. The collection came after the test of leaks had counted descriptors, so it could hide a leak. That test now collects first. |
+| **Limits** | |
+| A host sees its rings' prompts, and could corrupt their answers. | Accepted. It computes them. This is the rest of a wider sentence of 0.14.0. |
+| A VM that is frozen with its clock keeps its lease. | Accepted, and as in 0.14.0. Nothing in it can tell that time has passed, and it must serve with no loader. |
+| A schema allows no spelling of unbounded length. | Accepted, and narrower than in 0.14.0. [A mask that allows them all](../decisions/what-a-text-cannot-show.md) cannot make an answer end. |
+| No checksum covers a value while it is being computed. | Accepted, and as in 0.14.0. A second computation would repeat a lasting fault. |
+| While the store is down or PostgreSQL is full, only `status` and `unload` work. | Accepted. Not even those worked in 0.14.0, and every other change must be journaled first. Commands that only read could use an old copy, but no promise asks for that. |
+| An `unload` with no copy can be undone or delayed if all who heard it are out of reach. | Accepted, though 0.14.0 said "fail". To the next leader, a cut-off witness and a destroyed one look the same. |
+| A node that loses power or its disk leaves a gap in usage. | Accepted as the frozen promise's own limit, which was wider in 0.14.0. Only a lost disk is unavoidable. [Syncing each batch](../bugs/usage/storage-dropped-writes-in-silence.md) would cover lost power, but a stalled disk would then stop answers. |
+| No new copies of a rollback's weights are made past 14 MiB of tensor lists. | Rejected. The load is not refused, a warning is no fix, and the lists could be sent in pages. It is an open bug, with a test that was seen to fail. |

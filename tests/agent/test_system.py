@@ -79,6 +79,7 @@ def room_for(files):
 
 @pytest.mark.parametrize("files", range(4))
 def test_a_start_that_runs_out_of_descriptors_keeps_none(files):
+    gc.collect()  # Or what `room_for` collects could hide a leak.
     before = psutil.Process().num_fds()
     with pytest.raises(OSError, match="Too many open files"), room_for(files):
         Children(None, None).spawn(Inspect("", PIN, []), [0], print, print, print)

@@ -6,6 +6,7 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from ringserve.backends.folder import WEIGHTS
+from ringserve.loader.rollout import copies
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.values import PlanError
 from ringserve.protocol.weights import Route, Share
@@ -13,8 +14,8 @@ from ringserve.weights.choices import Choices, Miss, Search, Supplier
 from ringserve.weights.pinning import read_plan
 from tests.backends.models import tiny_model
 from tests.known.marks import given, known
-from tests.loader.disks import pin_of
-from tests.loader.scenes import Answering, begin, cut_off, lose
+from tests.loader.disks import WithDisks, pin_of
+from tests.loader.scenes import PAIR, Answering, begin, cut_off, lose, roll_back
 from tests.loader.world import Node, World, plan
 from tests.weights import releases
 from tests.weights.releases import publish, release, tune, upload
@@ -106,3 +107,15 @@ def test_a_folder_that_only_a_standby_loader_has_can_be_fetched():
     given((leader := choices.next_supplier(search, 0)) == Supplier("loader"))
     choices.missed(search, leader, Miss.LACKS, "", 0, 0)
     assert choices.next_supplier(search, 0)
+
+
+@known("every list of tensors that a node needs travels in one message")
+def test_a_rollback_s_weights_are_copied_however_long_the_lists_of_tensors_are(monkeypatch):
+    monkeypatch.setattr(copies, "MAX_PLANS_BYTES", 0)
+    world = WithDisks()
+    for model in "ab":
+        world.load(plan(model, PAIR))
+        world.deleted.add(model)
+    given(isinstance(world.ask(op.Replace("h2", "h3")), op.Done))
+    lose(world, "h2")
+    assert not world.lacking(roll_back(world).generation)
