@@ -22,6 +22,8 @@ NOTE = struct.Struct("<BBQIH7d")
 KINDS = "-", "decode", "prefill", "layer", "whole", "sent", "back", "said", "loop"
 EVENTS = "from_peer", "from_gateway", "stage_said", "batch_arrived", "tick", "wake", "_drain"
 FIXED_S, ROW_S, WIRE_S, LAYERS = 0.008, 40e-6, 13.8e-6, 8
+OTHER = 128
+"""Added to a stage's index in every other generation."""
 files = {}
 
 
@@ -59,7 +61,7 @@ def patch():
 
     @wrap(process, "_lock_slot")
     def _(old, job):
-        stage[0] = job.index
+        stage[0] = job.index + job.ring.generation % 2 * OTHER
         old(job)
 
     @wrap(core.StageCore, "_take")
@@ -109,14 +111,16 @@ def patch():
     def _(old, self, step, done, at):
         old(self, step, done, at)
         if step.buffers[0].batch.lane is epoch.Lane.DECODE:
-            note("said", 0, (step.buffers[0].batch.number, 0), 0, at)
+            batch = step.buffers[0].batch
+            note("said", 0, (batch.ring.generation << 32 | batch.number, 0), 0, at)
 
     @wrap(epoch.Epoch, "send")
     def _(old, self, step, epochs, at):
         batches = old(self, step, epochs, at)
         if step.is_microbatch:
             pace = self.work.pace
-            figures = step.waited_s, pace.budget.overhead_s, step.largest.rows, batches[0][0].number
+            number = self.ring.generation << 32 | batches[0][0].number
+            figures = step.waited_s, pace.budget.overhead_s, step.largest.rows, number
             count = pace.microbatches.number
             note("sent", count, key_of(batches[0][1]), step.size.rows, at, *figures)
         return batches
@@ -159,14 +163,14 @@ def report(folder, first="0.45", last="0.85"):
     import numpy as np
 
     notes = read(folder)
-    steps = {(index, *key): (rows, *times) for index, *key, rows, times in _split(notes["decode"])}
+    steps = {(at % OTHER, *key): (rows, *times) for at, *key, rows, times in _split(notes["decode"])}
     whole = {(index, *key): times[0] for index, *key, _, times in _split(notes["whole"])}
     back = {tuple(key): times[0] for _, *key, _, times in _split(notes["back"])}
     said = {number: times[0] for _, number, _, _, times in _split(notes["said"])}
     busy = defaultdict(list)
     for kind, (start, end) in ("decode", (3, 6)), ("prefill", (3, 6)), ("layer", (0, 2)):
         for index, _, _, rows, times in _split(notes[kind]):
-            busy[index].append((times[start], times[end], kind, rows))
+            busy[index % OTHER].append((times[start], times[end], kind, rows, index))
     for spans in busy.values():
         spans.sort()
     began, ended = (f(times[0] for *_, times in _split(notes["sent"])) for f in (min, max))
@@ -176,7 +180,7 @@ def report(folder, first="0.45", last="0.85"):
         """What the stage did between those times."""
         spent, spans = {"decode": 0, "prefill": 0}, busy[index]
         at = bisect.bisect_left(spans, (end,))
-        for other, until, kind, _ in spans[max(0, at - 30) : at]:
+        for other, until, kind, *_ in spans[max(0, at - 30) : at]:
             overlap = max(0, min(until, end) - max(other, start))
             spent["decode" if kind == "decode" else "prefill"] += overlap
         return spent
@@ -231,7 +235,7 @@ def report(folder, first="0.45", last="0.85"):
     print(f"period {1e3 * period:.0f} ms, {rows.sum() / (high - low):.0f} tokens/s")
     device = defaultdict(float)
     for spans in busy.values():
-        for before, (start, end, kind, rows) in itertools.pairwise(spans):
+        for before, (start, end, kind, rows, own) in itertools.pairwise(spans):
             if low < start < high:
                 lane, share = ("prefill", 1 / LAYERS) if kind == "layer" else (kind, 1)
                 device[f"{lane} fixed"] += share * FIXED_S
@@ -239,9 +243,10 @@ def report(folder, first="0.45", last="0.85"):
                 device[f"{lane} overrun"] += end - start - share * (FIXED_S + rows * ROW_S)
                 gap = start - before[1]
                 size = "under 0.5" if gap < 5e-4 else "under 5" if gap < 5e-3 else "over 5"
-                device[f"gaps {size} ms, {before[2]} to {kind}"] += gap
+                other = "" if own == before[4] else "another's "
+                device[f"gaps {size} ms, {before[2]} to {other}{kind}"] += gap
     for name, seconds in sorted(device.items()):
-        print(f"{name:44}{seconds / len(busy) / (high - low):6.1%}")
+        print(f"{name:52}{seconds / len(busy) / (high - low):6.1%}")
     loops = defaultdict(list)
     for event, pid, _, _, (start, end, *_) in _split(notes["loop"]):
         if low < start < high:
