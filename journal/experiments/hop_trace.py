@@ -163,7 +163,9 @@ def report(folder, first="0.45", last="0.85"):
     import numpy as np
 
     notes = read(folder)
-    steps = {(at % OTHER, *key): (rows, *times) for at, *key, rows, times in _split(notes["decode"])}
+    steps = {
+        (at % OTHER, *key): (rows, *times) for at, *key, rows, times in _split(notes["decode"])
+    }
     whole = {(index, *key): times[0] for index, *key, _, times in _split(notes["whole"])}
     back = {tuple(key): times[0] for _, *key, _, times in _split(notes["back"])}
     said = {number: times[0] for _, number, _, _, times in _split(notes["said"])}

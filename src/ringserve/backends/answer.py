@@ -42,6 +42,8 @@ class Finish(IntEnum):
     """No token: the last stage is still compiling a grammar, so the head runs the row again."""
 
 
+# Each use of an enumeration's member costs as much as three calls, and these are for every token.
+NOT_YET, FAILED, RETRY = Finish.NOT_YET, Finish.FAILED, Finish.RETRY
 _unpack = msgpack.Decoder(tuple[bytes, Raw]).decode
 
 
@@ -68,7 +70,7 @@ class Ending:
 
     def judge(self, text: bytes, ends: int) -> Finish:
         """Count a token. A stop string ends the answer only if this token completes it."""
-        if ends >= Finish.FAILED:
+        if ends >= FAILED:
             return Finish(ends)
         options = self._options
         self.count += 1
@@ -80,4 +82,4 @@ class Ending:
                 return Finish.STOP_STRING
         if ends:
             return Finish(ends)
-        return Finish.LENGTH if self.count >= options.max_tokens else Finish.NOT_YET
+        return Finish.LENGTH if self.count >= options.max_tokens else NOT_YET

@@ -15,9 +15,9 @@ import math
 from collections import deque
 from dataclasses import dataclass, field
 
-from ringserve.backends.answer import Finish
+from ringserve.backends.answer import FAILED
 from ringserve.head.session import Whole
-from ringserve.head.states import State
+from ringserve.head.states import CLOSED
 from ringserve.protocol.sessions import (
     CUT_S,
     HOLD_S,
@@ -132,7 +132,7 @@ class Holding:
             while self.bytes > MAX_BYTES and self._finished:
                 self._forget(self._finished.popleft())
             is_over = self.bytes > MAX_BYTES or len(stream.transcript) > MAX_TRANSCRIPT_BYTES
-            if is_over or finish == Finish.FAILED:
+            if is_over or finish == FAILED:
                 self._drop(session)
             elif finish:
                 stream.session, stream.finish, stream.until = None, finish, served_s + HOLD_S
@@ -181,20 +181,20 @@ class Holding:
         self._unconfirmed = {g: at for g, at in self._unconfirmed.items() if at[1] >= served_s}
         self._readers = {g: r for g, r in self._readers.items() if served_s < r.heard_s + stall_s}
         self._awaited_s -= passed_s
-        for session, stream in list(self._running.items()):
+        over = [(n, s) for n, s in self._running.items() if s.until < served_s or _is_closed(s)]
+        for session, stream in over:
             if _is_cut(stream):
                 assert stream.session
                 resumes = stream.resumes or stream.session.request.client_resumes
                 self._cut[stream.request] = served_s + (HOLD_S if resumes else CUT_S)
-            if stream.until < served_s or _is_closed(stream):
-                self._drop(session)
+            self._drop(session)
         self._cut = {
             request: until
             for request, until in self._cut.items()
             if served_s < until and not any(s.transcript for s in self._by_request.get(request, ()))
         }
         abandoned, self._abandoned = self._abandoned, []
-        return [session for session in abandoned if session.state is not State.CLOSED]
+        return [session for session in abandoned if session.state is not CLOSED]
 
     def _drop(self, session: int) -> None:
         stream = self._running.pop(session)
@@ -210,7 +210,7 @@ class Holding:
 
 
 def _is_closed(stream: Stream) -> bool:
-    return stream.session is not None and stream.session.state is State.CLOSED
+    return stream.session is not None and stream.session.state is CLOSED
 
 
 def _is_cut(stream: Stream) -> bool:

@@ -6,7 +6,7 @@ from itertools import chain
 from ringserve.head.devices import Devices
 from ringserve.head.pace import Pace
 from ringserve.head.session import Priority, Session
-from ringserve.head.states import AWAITS_PREFILL, LIFE, STREAMING, State
+from ringserve.head.states import AWAITS_PREFILL, CLOSED, LIFE, STREAMING, State
 from ringserve.head.tenants import Tenants
 from ringserve.head.waiting import Waiting
 
@@ -62,12 +62,12 @@ class Queues:
 
     def move(self, session: Session, state: State) -> None:
         before = session.state
-        if session.priority is Priority.FLEX and state in (State.READY, State.CATCHING_UP):
+        if session.is_flex and state in (State.READY, State.CATCHING_UP):
             state = State.SPARE
         assert state in LIFE[before], f"a session went from {before.name} to {state.name}"
         session.state = state
         self._in_state[before].pop(session, None)
-        if state is not State.CLOSED:
+        if state is not CLOSED:
             self._in_state[state][session] = None
         if before in STREAMING and state in STREAMING:
             return

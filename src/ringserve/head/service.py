@@ -6,10 +6,11 @@ The head judges each token before the next row starts, so no row runs past an an
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import cache
 
 from msgspec.structs import replace
 
-from ringserve.backends.answer import Finish
+from ringserve.backends.answer import RETRY, Finish
 from ringserve.backends.choices import SCORED, Choices
 from ringserve.backends.interface import Token
 from ringserve.head.admission import Admission
@@ -22,7 +23,7 @@ from ringserve.head.mirroring import Mirrors
 from ringserve.head.own_rows import OwnRows
 from ringserve.head.rates import Rate
 from ringserve.head.session import Priority, Session, Whole
-from ringserve.head.states import State
+from ringserve.head.states import CLOSED, PREFILLED, State
 from ringserve.head.tables import rows_of
 from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
@@ -361,10 +362,9 @@ class Service:
         work = self.work
         sampled = iter(tokens)
         outgrown = []
-        gaps_s = {
-            tenant: work.regulator.gap_s(tenant)
-            for tenant in {s.tenant for s, _, _ in flight.spans}
-        }
+        gap_s = cache(work.regulator.gap_s)
+        earliest, latest = now - MOST_LEAD_S, now + MOST_LEAD_S
+        most_rows = work.cache.whole_size * BLOCK_ROWS
         made = len(tokens)
         for session, start, end in flight.spans:
             if session.first_sent_at is None:
@@ -384,13 +384,13 @@ class Service:
                 work.rows_returned(session, end)
                 continue
             token, text, ends = next(sampled)
-            if ends == Finish.RETRY:
+            if ends == RETRY:
                 # The last stage is still compiling this session's grammar. Its row must run again.
                 work.rows_returned(session, end - 1)
                 work.rewind(session)
                 continue
             work.rows_returned(session, end)
-            if session.state is State.CLOSED:
+            if session.state is CLOSED:
                 continue
             session.silent_since = self.served_s
             index = session.ending.count
@@ -403,15 +403,16 @@ class Service:
                 if index == session.request.generated:
                     message.cached[session.id] = session.saved
                     message.prefill_s[session.id] = now - session.first_sent_at
-            if session.state is State.PREFILLED or index == session.request.generated:
+            if session.state is PREFILLED or index == session.request.generated:
                 self._begin_stream(session, index, now)
             elif finish and now > session.token_due and not session.request.flex:
                 work.devices.misses.add(1, now)
-            due = min(max(session.token_due, now - MOST_LEAD_S), now + MOST_LEAD_S)
-            session.token_due = due + gaps_s[session.tenant]
+            if not earliest <= session.token_due <= latest:
+                session.token_due = min(max(session.token_due, earliest), latest)
+            session.token_due += gap_s(session.tenant)
             if finish:
                 self._finish(session, finish)
-            elif end < work.cache.whole_size * BLOCK_ROWS:
+            elif end < most_rows:
                 work.continue_with(session, token)
             else:
                 work.close(session)

@@ -54,6 +54,9 @@ class Priority(IntEnum):
     """Its client has asked for what all others leave. No loss or preemption changes that."""
 
 
+_FLEX = Priority.FLEX
+
+
 @dataclass(eq=False, slots=True)
 class Tenant:
     """What one tenant holds of a ring. It exists while it has a session there."""
@@ -113,6 +116,8 @@ class Choice:
 class Whole:
     """What a gateway knows as one session: a `Session`, or a `Group` of them."""
 
+    __slots__ = ("gateway", "id", "request", "state")
+
     def __init__(self, gateway: int, request: Open) -> None:
         self.gateway = gateway
         self.id = request.session
@@ -122,6 +127,17 @@ class Whole:
 
 class Session(Whole):
     """One sequence on this ring, from its `Open` until its last rows are back."""
+
+    # Python gives an object with over 30 attributes a hash table of its own. Every token's way
+    # through the head would then wait for several more reads of memory.
+    __slots__ = (
+        "_digests", "_shared_digests", "attachment", "attempt", "began", "blocks", "borrowed_rows",
+        "choice", "deadline", "ending", "entry_prefix", "expected_rows", "first_sent_at", "flags",
+        "group", "is_under_way", "lacks_room", "lane", "lender", "lent_rows", "max_tokens",
+        "most_rows", "opened_at", "priority", "progress_mark", "reached", "read_at", "rests",
+        "resumed", "returned", "sample_flags", "saved", "seat", "seats", "sent", "serial",
+        "shared_blocks", "silent_since", "spilled_blocks", "tenant", "token_due", "tokens",
+    )  # fmt: skip
 
     def __init__(self, gateway: int, request: Open, tenant: Tenant, served_s: float) -> None:
         super().__init__(gateway, request)
@@ -219,7 +235,7 @@ class Session(Whole):
 
     @property
     def is_flex(self) -> bool:
-        return self.priority is Priority.FLEX
+        return self.priority is _FLEX
 
     def hasten(self, priority: Priority) -> None:
         self.priority = self.priority if self.is_flex else priority

@@ -58,6 +58,9 @@ LIFE: dict[State, set[State]] = {
 }
 """The states that may follow each one."""
 
+# Each use of an enumeration's member costs as much as three calls, and these are for every token.
+PREFILLED, READY, PREEMPTED, CLOSED = _S.PREFILLED, _S.READY, _S.PREEMPTED, _S.CLOSED
+
 AWAITS_PREFILL = frozenset({_S.WAITING, _S.PREFILL})
 STREAMING = frozenset({_S.READY, _S.DECODING, _S.CATCHING_UP, _S.NEEDS_BLOCK})
 """The microbatches have a seat for each session in these states."""

@@ -26,7 +26,7 @@ def size_of(spans: Sequence[Span]) -> Size:
     rows = context = positions = scored = 0
     for session, start, end in spans:
         rows += end - start
-        context += max(0, end - 1)
+        context += end and end - 1
         positions += (end - start) * (start + end - 1)
         if session.choice:
             scored += len(session.choice.to_score(start, end))

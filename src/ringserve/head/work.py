@@ -26,7 +26,7 @@ from ringserve.head.quota import Quota
 from ringserve.head.regulator import Regulator
 from ringserve.head.room import Room
 from ringserve.head.session import Priority, Session, Tenant
-from ringserve.head.states import State
+from ringserve.head.states import CLOSED, PREEMPTED, READY, State
 from ringserve.head.tenants import Tenants
 from ringserve.head.tier.mover import SPILL_BLOCKS, Mover
 from ringserve.protocol.plan.schema import Limits
@@ -135,13 +135,13 @@ class Work:
         """Take a token that does not end its answer."""
         session.tokens.append(token)
         session.tenant.tokens += 1
-        self.regulator.gaps += session.priority is not Priority.FLEX
-        if session.state is State.PREEMPTED:
+        self.regulator.gaps += not session.is_flex
+        if session.state is PREEMPTED:
             self.allocator.release_if_settled(session)
         elif not (session.returned % BLOCK_ROWS or self.cache.grow(session)):
             self.queues.move(session, State.NEEDS_BLOCK)
         else:
-            self.queues.move(session, State.READY)
+            self.queues.move(session, READY)
 
     def rewind_all(self, in_flight: Iterable[Session]) -> None:
         """The rows in flight are lost, and perhaps a stage, which keeps only whole blocks."""
@@ -174,8 +174,8 @@ class Work:
             if session.shared_blocks >= session.spilled_blocks + SPILL_BLOCKS:
                 self.tier.spill(session)
         # A preempted session first takes its token, if these rows bring one.
-        is_preempted = session.state is State.PREEMPTED and end < len(session.tokens)
-        if is_preempted or session.state is State.CLOSED:
+        is_preempted = session.state is PREEMPTED and end < len(session.tokens)
+        if is_preempted or session.state is CLOSED:
             self.allocator.release_if_settled(session)
 
     def transferred(self, transfer: Transfer) -> None:
