@@ -36,6 +36,8 @@ TRIP_MEMORY = 12
 TRANSIT_GAIN = 0.1
 OUTLIER = 2.2
 """A trip counts as at most so many times the usual one, since a pause says little of the next."""
+STALL_SPREADS = 5
+"""A trip's stalls add up to so many times its mean deviation. A link's delay does not vary."""
 STEP_ROOM = 2.0
 """Prefill steps are large enough for so many times the rows that are asked for."""
 _UNTIMED = RingCosts([StageCost(0, 1e-3, 1e-3, 0)], [1])
@@ -57,7 +59,7 @@ class Pace:
         """How long the next prefill step will take to go round."""
         self.gap_s = 0.0
         """How long a step of the decode lane has lately taken to go round."""
-        self._rows = self._context = self._trip_s = 0.0
+        self._rows = self._context = self._trip_s = self._spread_s = 0.0
         """Of the recent microbatches."""
         self._slowness = 1.0
         self._margin = 0.0
@@ -72,6 +74,7 @@ class Pace:
         if not self._trip_s or trip_s < usual_s / 2:
             gain = 1
         trip_s = min(trip_s, OUTLIER * max(usual_s, self.aim_s))
+        self._spread_s += gain * (abs(trip_s - usual_s) * (gain < 1) - self._spread_s)
         self._rows += gain * (size.rows - self._rows)
         self._context += gain * (size.context - self._context)
         self._trip_s += gain * (trip_s - self._trip_s)
@@ -97,7 +100,8 @@ class Pace:
         self.budget = Budget(costs, limits)
         self.gap_s = self.gap_s or costs.trip.step(1)
         overhead_s = self._trip_s and max(0, self._trip_s - self._known_s())
-        self.budget = Budget(costs, limits, context, weight, overhead_s, self._slowness)
+        stalled_s = min(overhead_s, STALL_SPREADS * self._spread_s)
+        self.budget = Budget(costs, limits, context, weight, overhead_s, self._slowness, stalled_s)
 
     # Decode
 

@@ -39,6 +39,9 @@ WINDOW = 1.2
 where no urgent prompt can pass."""
 BURST_ROOM = 1.2
 """Prompts arrive at random. With less room than this for their mean rate, over 1% are late."""
+CROWDING = 1.5
+"""A stalled microbatch holds up those behind it, so more of them shorten the period only while each
+has so many times its stalls to itself, at every stage."""
 MOST_USED = 4.0
 
 
@@ -78,6 +81,8 @@ class Budget:
     """What a microbatch's trip takes beyond its time in stages and on wires."""
     slowness: float = 1
     """How many times longer prefill takes to go round than its costs explain."""
+    stalled_s: float = 0
+    """The part of `overhead_s` in which a microbatch occupies a stage. The rest is only delay."""
 
     @cached_property
     def decode(self) -> RingCosts:
@@ -108,7 +113,9 @@ class Budget:
         return Load(stage_s / period_s, streams * self.costs.slowest_link_row_s / period_s)
 
     def _busy_s(self, streams: float, count: int, share: float) -> float:
-        return count * self.decode.spacing_s(streams / count) / share
+        spacing_s = self.decode.spacing_s(streams / count)
+        stalled_s = CROWDING * self.stalled_s / len(self.costs.stages)
+        return count * max(spacing_s / share, spacing_s + stalled_s)
 
     def _period_s(self, streams: float, count: int, share: float) -> float:
         return max(self._busy_s(streams, count, share), self.trip_s(streams / count))
