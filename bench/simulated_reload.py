@@ -10,6 +10,7 @@ words below, and its loads: output tokens a second for `chat`, and how many for 
     borrow     devices of 73 GB, so that the generations share one cache's room
     long       attention costs what it does in the long profile, on such devices, as for `agents`
     knee       an H200's floor: a step costs the same up to 180 rows
+    coarse     each stage has one layer that takes as long as eight
     stalled    each host stops for 15 ms at random, 9% of the time
     quick      hops of 0.1 ms in place of 0.4
     slow       hops of 0.8 ms, with more jitter
@@ -70,6 +71,7 @@ HOPS = {
     "measured": {"hop_ms": 0.4, "jitter_ms": 0.3, "tick_ms": 6, "token_us": 30},
 }
 KNEE = {"batch_ms": 0.675, "row_us": 3.75, "knee_rows": 180}
+COARSE = {"layers": (1,) * 12, "batch_ms": 8, "row_us": 40}
 ANSWER_WORD = " 000000"
 """Every token that the model ring makes is 0."""
 
@@ -300,6 +302,7 @@ def run(case, level, seed, make_world=World):
     costs = {"device_gb": 73 * ("borrow" in options)}
     costs |= LONG_PROFILE["stand_in"] if workload == "agents" or "long" in options else {}
     costs |= KNEE if "knee" in options else {}
+    costs |= COARSE if "coarse" in options else {}
     costs |= {"pause_ms": 15, "pauses_per_s": 6.3} if "stalled" in options else {}
     limits = Limits(**LONG_PROFILE["limits"])
     shape = Shape(wire_us=13.7, check_order=False, limits=limits, **costs, **hops)

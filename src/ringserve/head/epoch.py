@@ -129,8 +129,9 @@ class Epoch:
     def send(self, step: Step, epochs: Sequence["Epoch"], now: float) -> list[NewBatch]:
         """`epochs` are all that use the devices."""
         pace, parts = self.work.pace, self._suspects.divide(step.spans)
+        lap = self._lap() if step.is_microbatch and pace.budget.is_coarse else None
         batches = [
-            self._send(step.lane, spans, table_of(spans), len(pieces) - sent, now, joins=not parts)
+            self._send(step.lane, spans, table_of(spans), len(pieces) - sent, now, not parts, lap)
             for pieces in [cut(part, MAX_BATCH_ROWS) for part in parts or [step.spans]]
             for sent, spans in enumerate(pieces, 1)
         ]
@@ -150,6 +151,12 @@ class Epoch:
                 each.expected_s = 0
         return batches
 
+    def _lap(self) -> tuple[float, int]:
+        """For a microbatch that leaves now. Others may still be held at the head."""
+        pace = self.work.pace
+        held = math.ceil(len(self.work.queues.ready) / pace.microbatches.rows)
+        return pace.soonest_lap_s, min(self.microbatches + 1 + held, pace.microbatches.number)
+
     def _count(self, step: Step, sign: int) -> None:
         self.microbatches += sign * step.is_microbatch
         if step.lane is Lane.PREFILL:
@@ -163,8 +170,8 @@ class Epoch:
         table: bytes,
         follows: int,
         now: float,
-        *,
         joins: bool = True,
+        lap: tuple[float, int] | None = None,
     ) -> NewBatch:
         number = self._sent[lane]
         self._sent[lane] += 1
@@ -190,6 +197,7 @@ class Epoch:
             positions=int(size.positions),
             scored=int(size.scored),
             shared_context=before[-1][2] - 1 if goes_on else 0,
+            lap=None if follows else lap,
         )
         return batch, table + attached
 

@@ -124,22 +124,33 @@ class Pace:
 
     def next_microbatch_at(self, ready: Iterable[Session]) -> float:
         """When the period lets another microbatch leave. Until then, prefill has the stages."""
-        count, rows, period_s = self.microbatches
-        trip_s = self.budget.trip_s(rows)
-        if period_s < WORTH_HOLDING * trip_s or count > len(self._left_at):
+        count, rows, _ = self.microbatches
+        if not (held_s := self._held_s) or count > len(self._left_at):
             return -math.inf
-        # Only more steps can correct an estimate, so a measured trip limits the wait.
-        most_s = LONGEST_PERIOD * max(self.budget.limits.token_gap_s, self.gap_s)
-        lead_s = trip_s + (1 - CONTESTED_AIM) * self.budget.target_s
+        lead_s = self.budget.trip_s(rows) + (1 - CONTESTED_AIM) * self.budget.target_s
         new = (s.token_due - lead_s for s in ready if s.made == 1 and not s.tenant.is_slowed)
+        return min([self._left_at[-count] + held_s, *new])
+
+    @property
+    def _held_s(self) -> float:
+        """The time between a microbatch's departures, or 0 if it leaves as soon as it is back."""
+        budget, (_, rows, period_s) = self.budget, self.microbatches
+        if period_s < WORTH_HOLDING * budget.trip_s(rows):
+            return 0
         if period_s <= self.aim_s:  # A held microbatch's trips vary, so it needs more margin.
-            period_s = min(period_s, USUAL_AIM * self.budget.target_s)
-        return min([self._left_at[-count] + min(period_s, most_s), *new])
+            period_s = min(period_s, USUAL_AIM * budget.target_s)
+        # Only more steps can correct an estimate, so a measured trip limits the wait.
+        return min(period_s, LONGEST_PERIOD * max(budget.limits.token_gap_s, self.gap_s))
 
     @property
     def lap_s(self) -> float:
         """The recent inter-token latency."""
         return max(self.gap_s, self.microbatches.period_s * bool(self.microbatches.number))
+
+    @property
+    def soonest_lap_s(self) -> float:
+        """It leaves the overhead out, since stages run prefill until then, and that adds to it."""
+        return self._held_s or self.budget.decode.trip.step(self.microbatches.rows)
 
     def microbatch_left(self, streams: Sequence[Session], waited_s: float, now: float) -> None:
         self._left_at.append(now - waited_s)

@@ -90,6 +90,9 @@ class Batch(Struct, frozen=True, array_like=True):
     With 0, this one joins no other."""
     due_s: float = 0
     """If it is handed on before its rows are whole, about how long before."""
+    lap: tuple[float, int] | None = None
+    """If stages are to await this microbatch's next lap: the least time until then, and how many
+    microbatches go round."""
 
     @property
     def opens_epoch(self) -> bool:

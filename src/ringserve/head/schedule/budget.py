@@ -160,13 +160,25 @@ class Budget:
         stage = self.costs.slowest_stage
         return min(max(stage.rows_within(SHORTEST_STEP * stage.step(0)), 1), MAX_STEP_ROWS)
 
+    @property
+    def _harmless_trip_s(self) -> float:
+        """That of the largest prefill step whose layers hold up no microbatch for long."""
+        costs = self.costs
+        spare_s = LAYER_SHARE * (self.target_s - costs.trip.fixed_s)
+        return costs.layers * (LEAD_S * len(costs.stages) + spare_s)
+
+    @cached_property
+    def is_coarse(self) -> bool:
+        """Whether stages cannot pause, and even the least full prefill step is too long."""
+        trip_s = self.costs.trip.step(self.least_step_rows)
+        return self.costs.layers < 2 and trip_s > self._harmless_trip_s
+
     def step_rows(self, load: Load) -> float:
         """The plain rows of the largest prefill step that suits both latency targets."""
         costs, stage = self.costs, self.costs.slowest_stage
         trip_s = TRANSIT_SHARE * self.limits.first_token_s * _free(load.stage) / self.slowness
         if load.stage:
-            spare_s = LAYER_SHARE * (self.target_s - costs.trip.fixed_s)
-            trip_s = min(trip_s, costs.layers * (LEAD_S * len(costs.stages) + spare_s))
+            trip_s = min(trip_s, self._harmless_trip_s)
         rows = min(stage.rows_within(LONGEST_STEP * stage.step(0)), costs.trip.rows_within(trip_s))
         rows = min(rows, MAX_STEP_ROWS)
         return max(rows, self.least_step_rows)

@@ -143,9 +143,7 @@ class Pipeline:
         if not self.in_epoch(batch):
             self._buffers.release(buffer)
         elif batch.number == queue.expected[batch.lane] and queue.stage.loaded:
-            queue.expected[batch.lane] += 1
-            queue.lanes[batch.lane].append(buffer)
-            buffer.queued_at = now
+            queue.add(buffer, now)
             # The rest of a step from another host may be long in coming.
             if not batch.follows or batch.stage - 1 not in self.queues:
                 self.slots[batch.stage].dispatch(now)

@@ -36,6 +36,21 @@ class StageQueue:
         """A step that the stage could not start. It runs next."""
         self.paused: list[Buffer] = []
         """A prefill step that has passed some of the stage's layers."""
+        self._laps: deque[tuple[float, float]] = deque()
+        """From and until when each microbatch is awaited."""
+
+    def add(self, buffer: Buffer, now: float) -> None:
+        batch, buffer.queued_at = buffer.batch, now
+        self.expected[batch.lane] += 1
+        self.lanes[batch.lane].append(buffer)
+        if batch.lap:
+            lap_s, count = batch.lap
+            due_at = now + batch.due_s + lap_s
+            self._laps = deque([*self._laps, (due_at, due_at + lap_s)], count)
+
+    def awaits_decode_until(self, now: float) -> float:
+        """It is 0 unless a microbatch is due. One whose streams have ended never comes."""
+        return max((until for since, until in self._laps if since <= now < until), default=0)
 
     def has_prefill(self, now: float) -> bool:
         """Whether some runs, or waits only for its turn."""

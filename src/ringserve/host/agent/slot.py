@@ -12,6 +12,9 @@ In a ring's first slot, the head's `Scheduler` fills the queues. Every slot then
 2. The oldest decode step.
 3. The oldest prefill step, as the slot's one background step. Its stage pauses and resumes it for
    that stage's own decode steps, and hands it back for another generation's.
+
+Stages of one slow layer cannot pause. A microbatch that found a prefill step running would trail it
+round the ring, so there no prefill starts while one is due back.
 """
 
 import math
@@ -79,6 +82,10 @@ class DeviceSlot:
         if not has_prefill and (prefill := _oldest(ready, Lane.PREFILL)):
             queue, first = prefill
             may_pause = not (decode or first.batch.probe) and busy in ([], [queue.stage])
+            starts_at = now + LEAD_S * bool(busy)
+            if may_pause and (until := max(each.awaits_decode_until(starts_at) for each in ready)):
+                may_pause = False
+                self._wake(until + TIMER_ERROR_S, now)
             if may_pause or first.batch.probe or self._is_starved(queue, first.queued_at, now):
                 resumes = bool(queue.paused)
                 buffers, queue.paused = queue.paused or queue.take_prefill(), []
@@ -144,9 +151,13 @@ class DeviceSlot:
         if new := scheduler.next_step(heads, now, may_prefill):
             ring = new[0][0].ring
             next(each for each in ready if each.pipeline.member.id == ring).pipeline.fill(new, now)
-        elif now < scheduler.wake_at < self._wake_at:
-            self._wake_at = scheduler.wake_at
-            self._out.append(WakeAt(self._wake_at))
+        else:
+            self._wake(scheduler.wake_at, now)
+
+    def _wake(self, at: float, now: float) -> None:
+        if now < at < self._wake_at:
+            self._wake_at = at
+            self._out.append(WakeAt(at))
 
     def check_invariants(self) -> None:
         assert self.stages, "a device slot has no stage"

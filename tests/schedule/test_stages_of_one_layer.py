@@ -2,7 +2,6 @@
 
 from statistics import mean
 
-from tests.known.marks import given, known
 from tests.schedule.model_ring import ModelRing, Shape, offer
 
 
@@ -14,7 +13,6 @@ def good_share(layers):
     return mean(each.good for each in requests)
 
 
-@known("decode waits for a whole step of prefill")
 def test_a_ring_of_one_slow_layer_a_stage_is_on_time_as_one_of_eight_quick_ones_is():
-    given(good_share(8) > 0.95)
+    assert good_share(8) > 0.95
     assert good_share(1) > 0.95
