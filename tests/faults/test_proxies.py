@@ -30,7 +30,7 @@ http {
     access_log off;
     client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .;
     scgi_temp_path .;
-    server { listen %s; location / { proxy_pass %s; } }
+    server { listen %s; location / { proxy_pass %s; proxy_http_version %s; } }
 }
 """
 pytestmark = pytest.mark.skipif(not PROXIES.exists(), reason="needs HAProxy and nginx")
@@ -117,10 +117,10 @@ def test_a_prefill_of_over_a_minute_and_a_quick_refusal_both_pass_nginx_s_defaul
     assert lines[0] == ": keep-alive" and lines[-1] == "data: [DONE]"
 
 
-def nginx(cluster, upstream=None):
+def nginx(cluster, upstream=None, version="1.0"):
     address = free_address()
     path = cluster.root / f"nginx-{address}.conf"
-    path.write_text(NGINX % (address, upstream or cluster.gateways[0]))
+    path.write_text(NGINX % (address, upstream or cluster.gateways[0], version))
     return serve(cluster, address, "nginx", "-p", cluster.root, "-c", path, "-e", "stderr")
 
 
@@ -161,17 +161,24 @@ def test_behind_two_nginx_a_whole_stream_has_its_final_event_and_a_cut_one_never
                 assert final not in lines
 
 
-def test_the_python_client_tells_a_cut_stream_from_a_whole_one_behind_two_nginx(cluster):
+@pytest.mark.parametrize(
+    ("inner", "coding", "error"),
+    [("1.0", "identity", UnicodeDecodeError), ("1.1", "gzip", openai.APIConnectionError)],
+)
+def test_the_python_client_tells_a_cut_stream_from_a_whole_one_behind_two_nginx(
+    cluster, inner, coding, error
+):
     cluster.up(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
-    url = nginx(cluster, nginx(cluster))
+    url = nginx(cluster, nginx(cluster, version=inner))
     body = {"model": "m", "prompt": "Hi", "extra_body": {"ignore_eos": True}}
+    body["extra_headers"] = {"Accept-Encoding": coding}
     with openai.OpenAI(base_url=f"{url}/v1", api_key="k", max_retries=0) as client:
         whole = client.completions.create(**body, max_tokens=9).choices[0].text
         chunks = client.completions.create(**body, max_tokens=9, stream=True)
         assert "".join(each.choices[0].text for each in chunks) == whole
         next(chunks := client.completions.create(**body, max_tokens=2000, stream=True))
         cluster.kill("gw1")
-        with pytest.raises(UnicodeDecodeError):
+        with pytest.raises(error):
             list(chunks)
 
 

@@ -1,27 +1,32 @@
 """An official client raises on a cut stream, though a proxy has hidden the cut."""
 
-import httpx2
-import openai
+import subprocess
+import sys
 
-from ringserve.gateway.web.cut_marks import cut_mark
+from ringserve.gateway.web.cut_marks import Marker, cut_mark
 from tests.client.scripted import event
+from tests.client.stock import NODE
 from tests.known.marks import given, known
+
+READ = """
+import { readFileSync } from "node:fs";
+import OpenAI from "openai";
+const fetch = async () => new Response(readFileSync(0));
+const client = new OpenAI({ baseURL: "http://any", apiKey: "k", logLevel: "off", fetch });
+for await (const _ of await client.completions.create({ stream: true }));
+"""
 
 
 def raises(body):
-    reply = httpx2.Response(200, headers={"Content-Type": "text/event-stream"}, content=body)
-    http = httpx2.Client(transport=httpx2.MockTransport(lambda _: reply))
-    client = openai.OpenAI(base_url="http://any/v1", api_key="k", http_client=http)
-    try:
-        list(client.chat.completions.create(model="m", messages=[], stream=True))
-    except (ValueError, openai.OpenAIError):
-        return True
-    return False
+    argv = ["node", "--input-type=module", "-e", READ]
+    ran = subprocess.run(argv, cwd=sys.prefix, input=body, capture_output=True)
+    return b"SyntaxError" in ran.stderr
 
 
-@known("only the end of each write has a mark")
-def test_the_python_client_raises_wherever_a_hidden_cut_falls():
-    mark = cut_mark({b"x-stainless-lang": b"python"}, http_1_0=True, needs_name=False)
-    sent = event(1) + mark.start + mark.rest + event(2) + mark.start
+@NODE
+@known("it drops an unfinished line, and its `fetch` accepts unfinished gzip")
+def test_the_javascript_client_raises_wherever_a_hidden_cut_falls():
+    marker = Marker(cut_mark({b"x-stainless-lang": b"js"}, http_1_0=True, needs_name=False))
+    sent = marker.marked(event(1), False) + marker.marked(event(2), False)
     given(raises(sent))
-    assert raises(sent[:-20])
+    assert raises(sent[:-30])

@@ -21,7 +21,7 @@ from ringserve.gateway.conversation import answer_key
 from ringserve.gateway.instructions import Text
 from ringserve.gateway.requests import Arrival
 from ringserve.gateway.web.connection import Connection
-from ringserve.gateway.web.cut_marks import CutMark, cut_mark
+from ringserve.gateway.web.cut_marks import Marker, cut_mark
 from ringserve.gateway.writers import BODY_PIECE_BYTES, ChoicesWriter, Writer, writer_for
 
 JSON = b"Content-Type: application/json\r\n"
@@ -114,8 +114,7 @@ class Reply:
         self._waiting = _Queue()
         self._copy = bytearray()
         """Comments with the tokens' copy. They leave only once the text of those tokens does."""
-        self._mark = CutMark()
-        self._is_unfinished = False
+        self._marker: Marker | None = None
 
     @property
     def answers(self) -> set[int]:
@@ -132,21 +131,24 @@ class Reply:
             self.streaming = True
             asked = self.connection.current
             needs_name = self.arrival.ask.endpoint == "messages"
-            self._mark = cut_mark(asked.headers, http_1_0=asked.http_1_0, needs_name=needs_name)
-            self.connection.begin_response(EVENTS + (_names(name, self.label) if name else b""))
-            if self._mark.start:  # The first event may be held back.
-                self.connection.stream(self._marked(b""))
+            mark = cut_mark(asked.headers, http_1_0=asked.http_1_0, needs_name=needs_name)
+            headers = EVENTS + (_names(name, self.label) if name else b"")
+            if mark.start:
+                self._marker = Marker(mark)
+                self.connection.begin_response(headers + self._marker.headers)
+                self.connection.stream(self._marked(b""))  # The first event may be held back.
+            else:
+                self.connection.begin_response(headers)
 
     def keep_alive(self) -> None:
-        is_in_event = self.arrival.ask.event_ids or self._mark.begins_event
+        is_in_event = self.arrival.ask.event_ids or (
+            self._marker and self._marker.mark.begins_event
+        )
         comment = KEEP_ALIVE if is_in_event else KEEP_ALIVE + b"\n"
         self.connection.stream(PADDING if self.is_padded else self._marked(comment))
 
     def _marked(self, data: bytes, *, is_last: bool = False) -> bytes:
-        if not self._mark.start:
-            return data
-        before, self._is_unfinished = self._mark.rest * self._is_unfinished, not is_last
-        return before + data + self._mark.start * self._is_unfinished
+        return self._marker.marked(data, is_last) if self._marker else data
 
     def placed(self, ring: int) -> None:
         self._ring = ring

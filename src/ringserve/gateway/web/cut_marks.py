@@ -4,8 +4,12 @@ They do not look for a stream's final event, and a proxy can hide a cut from the
 HTTP/1.0 on both sides ends every stream alike. One that adds `Connection: close` makes Node take
 any end for the body's. So each write ends in a mark at which the client raises if nothing follows,
 and the next write makes it harmless. Other clients get none, since some read events too simply.
+
+A mark shows only a cut between two writes. Python's clients also raise on unfinished gzip, wherever
+it stops, so their streams are framed as that, uncompressed. Node's `fetch` accepts any such stop.
 """
 
+import zlib
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -15,6 +19,7 @@ class CutMark(NamedTuple):
     rest: bytes = b""
     begins_event: bool = False
     """No blank line may follow until the next event's own data has."""
+    in_gzip: bool = False
 
 
 _HALF_A_CHARACTER = CutMark(b": \xe2\x80", b"\xa6\n")
@@ -28,9 +33,35 @@ _ANY_NAME = b"event: content_block_delta\n"
 
 def cut_mark(headers: Mapping[bytes, bytes], *, http_1_0: bool, needs_name: bool) -> CutMark:
     language = headers.get(b"x-stainless-lang")
-    if language == b"python" and http_1_0:
-        return _HALF_A_CHARACTER
+    if language == b"python" and (http_1_0 or _is_relayed(headers)):
+        codings = headers.get(b"accept-encoding", b"").replace(b" ", b"").split(b",")
+        return _HALF_A_CHARACTER._replace(in_gzip=b"gzip" in codings)
     # A program that resumes streams reads their events itself, and looks for the final one.
     if language == b"js" and not (b"ringserve-copy" in headers or b"last-event-id" in headers):
         return CutMark(_ANY_NAME * needs_name + _NO_JSON, b":\n", begins_event=True)
     return CutMark()
+
+
+def _is_relayed(headers: Mapping[bytes, bytes]) -> bool:
+    """Python's clients send this `Connection`, which no proxy passes on."""
+    return headers.get(b"connection") != b"keep-alive" or b"x-forwarded-for" in headers
+
+
+class Marker:
+    """Marks the writes of one stream."""
+
+    __slots__ = ("_gzip", "_rest", "headers", "mark")
+
+    def __init__(self, mark: CutMark) -> None:
+        self.mark = mark
+        self.headers = b"Content-Encoding: gzip\r\n" * mark.in_gzip
+        self._rest = b""
+        # The smallest window and tables, since level 0 needs neither.
+        self._gzip = zlib.compressobj(0, wbits=16 + 9, memLevel=1) if mark.in_gzip else None
+
+    def marked(self, data: bytes, is_last: bool) -> bytes:
+        data = self._rest + data + self.mark.start * (not is_last)
+        self._rest = self.mark.rest
+        if gzip := self._gzip:
+            return gzip.compress(data) + gzip.flush(zlib.Z_FINISH if is_last else zlib.Z_SYNC_FLUSH)
+        return data
