@@ -8,7 +8,7 @@ So all three stay open bugs, each with a fix left to try: a field that hides eve
 The gateway has only the answer's tokens. `One.<think>b</think>Two.` is a second thought in one conversation, and the right answer to "show me the format" in
 another. One function of the tokens must get one of the two wrong, so no rule is right for both. [Guesses from the text around a tag](thinking-by-position.md) were built, and
 dropped answers' text. The present rule never loses text, and a caller can remove later blocks itself, while it could not restore them.
-A request field to hide every block would only move that line of code into the gateway. `test_a_second_block_of_thinking_is_hidden_too` is expected to fail.
+A request field to hide every block would only move that line of code into the gateway. Such blocks were [later hidden](../bugs/models/later-thinking-was-not-hidden.md) for callers who ask for that.
 
 ## A schema steers a model from a rare spelling to another value
 
@@ -17,7 +17,7 @@ So a mask that takes every spelling lets an answer run on until `max_tokens`, an
 digits, which no context-free grammar can. Any mask that ends must thus bar some valid spelling, and a bound only moves the edge.
 
 Moving it, say to exponents of one digit, would multiply each bounded number's rules by about 20. It would also change answers, which needs a new `Pin.rules`, and two releases with
-different rules do not serve one generation. That should wait for a release that must change the rules anyway. `test_a_valid_number_may_be_spelled_with_any_exponent` is expected to fail.
+different rules do not serve one generation. [A later trial](../bugs/models/number-ran-on.md) with a real model also harmed more answers than it mended. `test_a_valid_number_may_be_spelled_with_any_exponent` is expected to fail.
 
 ## A very intricate schema can end in `model_error`
 

@@ -293,7 +293,18 @@ def _plain_prompt(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: 
             extras = ask.extras
             begun = extras.begun, extras.chat.begun_thought if extras.chat else ""
             thinking = thinking_after(tokens, tokenizer.features, extras.thinking, *begun)
+        if thinking.shown == "hidden":
+            thinking = replace(thinking, keeps_later=_keeps_later_blocks(ask, thinking))
     return Prompt(tokens, options, drawn, Style(thinking), ask.endpoint)
+
+
+def _keeps_later_blocks(ask: Ask, thinking: Thinking) -> bool:
+    """Whether the chat spells a tag, or its client has not chosen to hide thinking."""
+    chat = ask.extras.chat
+    if ask.endpoint == "messages" and not (chat and chat.effort):
+        return True
+    said = encode(chat or ask.messages)
+    return any(tag.encode() in said for tag in thinking.tags)
 
 
 def least_length(min_tokens: int, tokenizer: Tokenizer) -> int:
