@@ -27,3 +27,15 @@ the same to a mask. `1.0` would reach clients as a float where they asked for an
 **Cost.** A number with a longer run cannot be written. Since the wider exponents and [the further checks](intricate-schema-ends-in-an-error.md),
 schemas with hundreds of bounded numbers take about three times as long. A tester measured 5.6 s for 900, against 1.6 s in 0.9.0.
 The two changes were not timed apart.
+
+**Tried again, with a real model.** [A patch](../../experiments/wider_spellings.patch) lets the part before an exponent be from 0.01 to 100, where it is from 1 to 10. That is bounded, so every answer can end.
+SmolLM2-135M-Instruct [answered 36 questions](../../experiments/spellings_of_a_model.py) greedily, under three pairs of bounds. With no mask, 15 answers were valid.
+
+| | Today | With the patch |
+|---|---|---|
+| Valid answers that the mask kept | 13 of 15 | 15 of 15 |
+| Answers that were still writing digits after 24 tokens | 6 of 36 | 13 of 36 |
+| `0.5` under a minimum of 1 | `1` or `1.5` | `0.500000000000000010000…` |
+
+The two that it mends were copied from the question, and the model wrote no exponent of its own accord. It did often want a value out of bounds, and the patch then leaves it no way to end but an exponent that it
+does not think of. A mask cannot tell the two apart at `0.5`. The patch would also raise `RULES`, so 0.14.0 and 0.15.0 could not serve one generation. It was not kept.
