@@ -85,17 +85,3 @@ def test_the_rows_of_an_agent_s_last_two_seconds_outlive_its_shared_memory(tmp_p
     entries = [zlib.decompress(each) for each in later.log.read(2, 0).entries]
     later.close()
     assert any(msgpack.decode(each, type=Entry).parts for each in entries)
-
-
-@known("an accepted gap ends when it is accepted, though its node may go on serving")
-def test_a_period_in_which_a_written_off_gateway_served_lists_a_gap(books):
-    books.silent = {"g", "h6"}
-    books.checkpoint(10)
-    books.accept_all()
-    books.checkpoint(10)
-    since = books.now
-    books.send(1)
-    books.checkpoint(10)
-    lines, gaps = books.export("tenant", since=since, until=books.now)
-    given(not lines)
-    assert gaps

@@ -226,3 +226,47 @@ def test_what_a_node_serves_after_it_was_written_off_is_billed_however_late():
     books.silent.clear()
     books.checkpoint(1)
     assert books.bill() == [(10, 3, 1)]
+
+
+def unheard(books, since):
+    """The nodes that a complete period up to now lists."""
+    gaps = books.export("tenant", since=since, until=books.now)[1]
+    assert all(gap.accepted for gap in gaps)
+    return {gap.cause.split()[1] for gap in gaps}
+
+
+def write_off_a_cut(books):
+    books.silent = {"g", "h6"}
+    books.checkpoint(10)
+    books.accept_all()
+    books.checkpoint(10)
+    return books.now
+
+
+def test_a_period_in_which_a_written_off_gateway_served_lists_a_gap(books):
+    since = write_off_a_cut(books)
+    books.send(1)
+    books.checkpoint(10)
+    period = {"since": since, "until": books.now}
+    lines, gaps = books.export("tenant", **period)
+    assert not lines and unheard(books, since) == {"g", "h6"}
+    books.checkpoint(10)
+    assert unheard(books, books.now - 5) == {"g", "h6"} and books.size("losses") == 4
+    books.silent.clear()
+    books.checkpoint(10)
+    assert not unheard(books, books.now - 5) and books.bill(since=since) == [(10, 3, 1)]
+    books.change_leader()
+    books.judges_anew = True
+    assert books.export("tenant", **period) == (lines, gaps)
+
+
+def test_a_written_off_node_is_listed_only_while_it_could_work(books):
+    write_off_a_cut(books)
+    del books.journal[books.runs["g"]]
+    books.checkpoint(LEASE_S - 60)
+    assert unheard(books, books.now - 5) == {"g", "h6"}
+    books.checkpoint(3600)
+    assert unheard(books, books.now - 5) == {"h6"}
+    books.leave("h6")
+    books.checkpoint(10)
+    assert not unheard(books, books.now - 5)

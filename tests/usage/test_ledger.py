@@ -139,7 +139,9 @@ def test_a_run_that_is_not_whole_is_a_gap_until_it_is_written_off(books, node, c
     assert (gap.until >= lost_at + 6) == (closing is not False), "a copy proves no death"
     books.ledger.accept(gap.id, books.now)
     books.checkpoint(DAY_S)
-    assert not books.gaps() and books.ask()[1].gaps == [replace(gap, accepted=True)]
+    *later, same = books.ask()[1].gaps
+    assert not books.gaps() and same == replace(gap, accepted=True)
+    assert [each.since for each in later] == [gap.until] * (closing is not False)
 
 
 def test_a_crash_that_keeps_the_page_cache_leaves_no_gap(books):

@@ -1,16 +1,20 @@
-# What a node does after it is written off is in no gap (open)
+# What a node did after it was written off was in no gap
 
 The simulator's check of random periods found it, with seed 7909. It is in 0.14.0 too.
 
-**How it shows.** A gateway is cut off with its ring, and an operator accepts their gaps. They serve until the gateway's lease ends. A period of that time is
-complete, lacks their work, and lists no gap. The work is billed in a later period if their logs come.
+**Invariant.** A complete period lacks nothing outside the accepted gaps that it lists.
 
-**Cause.** An accepted gap ends when it is accepted, and the run is no longer awaited.
+**How it showed.** A gateway is cut off with its ring, and an operator accepts their gaps. They serve until the gateway's lease ends. A period of that time was
+complete, lacked their work, and listed no gap. The work is billed in a later period if their logs come.
 
-I first took this for a limit, since the operator has vouched for the node. A model that reviewed the change rejected that: a report that may lack something must say so,
-and a design exists that does.
+**Cause.** An accepted gap ended when it was accepted, and the run was no longer awaited.
 
-**No fix has been built.** The accepted gap should run on until the node is heard, or can no longer serve. `spared._bound` already has that time. The gap must be stored,
-and only ever be shortened to a time after `closed`, so that final periods keep their lists. Each report of the day after a lost gateway would then list it.
+I first took this for a limit, since the operator has vouched for the node. A model that reviewed the change rejected that: a report that may lack something must say so.
 
-**Test.** `test_a_period_in_which_a_written_off_gateway_served_lists_a_gap` is expected to fail. With a fix, delete `Periods.write_off` in the simulator.
+**Fix.** A written-off run that could still work has a second gap, which counts as accepted. It lasts until the run is heard or known to be dead, a host has left its rings, or a gateway's lease has ended.
+The plan was to store it whole and shorten it later, but 0.14.0 would then never shorten it. So it is derived for open time, and stored only as time is closed. It can only grow, and only past `closed`.
+It is one more row of `usage_losses`, which 0.14.0 lists like any other. No count changes, and time that an earlier release closed gets no new gap.
+
+**Tests.** `test_a_period_in_which_a_written_off_gateway_served_lists_a_gap` and `test_a_written_off_node_is_listed_only_while_it_could_work`. The simulator no longer excuses such work.
+
+**Cost.** Each report of the day after a lost gateway's gap was accepted lists one more accepted gap. A host that stays in a ring and silent is listed for 35 days, which is how long its log is awaited.

@@ -1,7 +1,8 @@
 """Says what a period may lack. Use it inside a `transaction`.
 
 A gap is a run that is behind (see `runs`), something that a log says is missing, a loss of the
-store, or a doubt about the dates on either side of a period's end.
+store, the time in which a written-off run may still work, or a doubt about the dates on either side
+of a period's end.
 """
 
 import math
@@ -12,13 +13,14 @@ from msgspec.structs import replace
 from ringserve.protocol.usage import NEVER, Gap
 from ringserve.system.sql import Database
 from ringserve.usage import final, spared
-from ringserve.usage.runs import Account, awaited, make_gap, write_accounts
+from ringserve.usage.runs import Account, awaited, make_gap, read_accounts, write_accounts
 from ringserve.usage.tables import DAY_S, LARGEST, Head, promise, update
 
 NO_OUTCOMES = "tokens and results were lost with the gateways' memory, before nodes kept logs"
 CLOCK = "the loader's clock went back, so usage of this time may be dated in another period"
 LOST = "the store was lost or restored, and the nodes' logs may not give all that it had"
 ORPHANS = "requests were resent whose first sending the ledger no longer has, and are not counted"
+UNHEARD = "has not reported since its gap was accepted, and may still work"
 DAYS = 10**6
 """A gap's `day` has this added for each earlier gap of its kind on that day."""
 
@@ -30,11 +32,43 @@ def behind(db: Database, now: float) -> list[tuple[Account, Gap]]:
     return [(account, gap) for account, gap in found if gap]
 
 
+def _unheard(db: Database, closed: float, until: float) -> dict[str, Gap]:
+    """By id, the accepted gaps of written-off runs that may have worked in this open time.
+
+    Such a run may only be cut off. Its gap is stored as time is closed, and so only ever grows.
+    """
+    bounds = dict(db.execute("SELECT run, MAX(bound) FROM usage_absences GROUP BY run"))
+    stored = [gap for gap in losses(db) if gap.cause.endswith(UNHEARD)] if bounds else []
+    found: dict[str, Gap] = {}
+    for number, account in read_accounts(db, bounds).items():
+        awaited_again = replace(
+            account, written_off_at=0, sealed=max(closed, account.written_off_at)
+        )
+        end = min(until, bounds[number]) if account.is_finished else until
+        if account.written_off_at and (span := awaited_again.gap(end)):
+            cause = f"{account.node} {UNHEARD}"
+            new = make_gap((number, cause, span.since), cause, span.since, span.until)
+            joins = (g for g in stored if g.cause == cause and g.since <= span.since <= g.until)
+            gap = next(joins, new)
+            gap = found.get(gap.id, gap)
+            found[gap.id] = replace(gap, until=max(gap.until, span.until), accepted=True)
+    return found
+
+
+def close(db: Database, head: Head, until: float) -> None:
+    """Make all time before `until` final."""
+    for gap in _unheard(db, head.closed, until).values():
+        put_loss(db, gap)
+    update(db, closed=until)
+    promise(db)
+
+
 def touching(
-    db: Database, generation: int | None, since: float, until: float, *, is_closed: bool
+    db: Database, head: Head, generation: int | None, since: float, until: float, *, is_closed: bool
 ) -> list[Gap]:
     """The gaps of a period that has ended, accepted or not, and those that keep it open."""
-    of_runs, lost = [gap for _, gap in behind(db, until)], losses(db)
+    of_runs = [gap for _, gap in behind(db, until)]
+    lost = ({gap.id: gap for gap in losses(db)} | _unheard(db, head.closed, until)).values()
     found = [*of_runs, *lost, *judged(db, _logged(db, generation), until)]
     found += _left_out(db, generation, since, until)
     # Closing a period closes all earlier time, and a log that came then could not be dated there.

@@ -43,10 +43,8 @@ from ringserve.usage.tables import (
     decode_request,
     decode_ring,
     decode_tenant,
-    promise,
     read_repeats,
     transaction,
-    update,
 )
 
 PAGE = 2000
@@ -157,7 +155,7 @@ class Search:
         is_closed = self._until <= head.closed
         listed = final.listed(db, query)
         if listed is None:
-            self._gaps = gaps.touching(db, number, since, until, is_closed=is_closed)
+            self._gaps = gaps.touching(db, head, number, since, until, is_closed=is_closed)
         else:
             self._gaps = listed
         if "stage" in query.by:  # Its lines have only rows.
@@ -181,8 +179,7 @@ class Search:
             self._gaps.append(make_gap(cause, cause, 0, until))
         # No gap touches an empty period, so that shows nothing about the time before it.
         if max(since, head.closed) < until and all(gap.accepted for gap in self._gaps):
-            update(db, closed=until)
-            promise(db)
+            gaps.close(db, head, until)
             is_closed = query.until is not None
         if query.every_gap:
             self._gaps += gaps.rewinds(db)

@@ -181,10 +181,10 @@ class Books:
         if isinstance(order, Text):
             run.streams.count(order.client, order.tokens)
             self._sent[sending] = replace(self._sent[sending], completion_tokens=order.tokens)
-            self._periods.sent(run.name, run.number, self._sent[sending])
+            self._periods.sent(run.name, self._sent[sending])
             return
         self._sent[sending] = order.delivery
-        self._periods.sent(run.name, run.number, order.delivery)
+        self._periods.sent(run.name, order.delivery)
         run.streams.put(order.client, order.delivery)
         if order.is_last:
             self._deliver(node, order.delivery)
@@ -200,7 +200,7 @@ class Books:
             self._workers.add(run.number)
             run.records[label] = reader.path, Record(reopened(reader.mapping.fileno()))
         run.records[label][1].add(table)
-        self._periods.ran(run.name, run.number, label.ring.generation, table)
+        self._periods.ran(run.name, label.ring.generation, table)
 
     def _follow(self, agent: Agent) -> _Run:
         run = self._runs[agent]
@@ -320,7 +320,6 @@ class Books:
     def _report(self, run: _Run) -> None:
         ledger = Ledger(self._db)
         scribe = run.scribe
-        self._periods.heard(run.number)
         if run.is_stale:
             scribe.take(ledger.positions([*scribe.log.ends, run.number]))
             run.is_stale = False
@@ -351,9 +350,6 @@ class Books:
         for gap in gaps:
             if not gap.accepted and self._random.random() < ACCEPT_CHANCE:
                 world.reached["usage gap accepted"] += 1
-                for account, own in Ledger(self._db).behind(self._now):
-                    if own.id == gap.id:
-                        self._periods.write_off(account.run.number, own)
                 Ledger(self._db).accept(gap.id, self._now)
         since = self._now - self._random.choice([1, 3, 10, 1000])
         until = self._random.uniform(since, self._now)

@@ -2,10 +2,8 @@
 
 A fact is dated between its attempt's beginning and its own time. So a complete period must have all
 work that both began and happened in it, unless it lists an accepted gap of every node that knew.
-A known issue is counted and passed over: no gap covers what a run does after it is written off.
 """
 
-import math
 from collections import Counter
 from collections.abc import Callable, Iterable
 from random import Random
@@ -39,7 +37,6 @@ class _Work(NamedTuple):
     at: float
     node: str
     """As a gap's cause names it."""
-    run: int
 
 
 class Periods:
@@ -50,12 +47,10 @@ class Periods:
         """With the session and position of each row."""
         self._tokens: list[tuple[_Work, int]] = []
         self._first_sent: dict[Key, float] = {}
-        self._written_off: dict[int, list[tuple[float, float]]] = {}
-        """By run, from the end of each accepted gap until it was heard again."""
         self._slow_s = 0.0
         """The most by which a frozen clock has put a loader behind."""
 
-    def ran(self, host: str, run: int, generation: int, table: Table) -> None:
+    def ran(self, host: str, generation: int, table: Table) -> None:
         table = table[table["flags"] & PROBE == 0]
         requests = np.ascontiguousarray(table["request"]).view("V16").ravel().tolist()
         sessions = table["session"] ^ table["flags"] >> CHOICE_SHIFT << CHOICE_SHIFT
@@ -64,24 +59,17 @@ class Periods:
         for request, began, row in zip(requests, table["began"].tolist(), rows, strict=True):
             attempts.setdefault((request, began), set()).add(row)
         for (request, began), own in attempts.items():
-            work = self._work((request, generation), began, f"host {host}", run)
+            work = self._work((request, generation), began, f"host {host}")
             self._rows.append((work, own))
 
-    def sent(self, gateway: str, run: int, delivery: Delivery) -> None:
+    def sent(self, gateway: str, delivery: Delivery) -> None:
         key = delivery.request, delivery.generation
         self._first_sent[key] = min(self._first_sent.get(key, delivery.began), delivery.began)
-        work = self._work(key, delivery.began, f"gateway {gateway}", run)
+        work = self._work(key, delivery.began, f"gateway {gateway}")
         self._tokens.append((work, delivery.completion_tokens))
 
-    def _work(self, key: Key, began: float, node: str, run: int) -> _Work:
-        return _Work(key, began, max(began, EPOCH_S + self._world.now), node, run)
-
-    def write_off(self, run: int, gap: Gap) -> None:
-        self._written_off.setdefault(run, []).append((gap.until, math.inf))
-
-    def heard(self, run: int) -> None:
-        spans, now = self._written_off.get(run, []), EPOCH_S + self._world.now
-        spans[:] = [(since, min(until, now)) for since, until in spans]
+    def _work(self, key: Key, began: float, node: str) -> _Work:
+        return _Work(key, began, max(began, EPOCH_S + self._world.now), node)
 
     def note_clock(self, now: float) -> None:
         self._slow_s = max(self._slow_s, EPOCH_S + self._world.now - now)
@@ -128,9 +116,6 @@ class Periods:
     def _is_owed(self, work: _Work, query: Query, gaps: Iterable[Gap]) -> bool:
         is_inside = (query.since or 0) <= work.began and work.at < (query.until or 0)
         if not is_inside or query.generation not in (None, work.key[1]):
-            return False
-        if any(since <= work.at <= until for since, until in self._written_off.get(work.run, ())):
-            self._world.reached["known issue: work of a run that was written off"] += 1
             return False
         return not any(
             gap.since <= work.at and work.at - self._slow_s <= gap.until
