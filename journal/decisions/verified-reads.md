@@ -31,8 +31,8 @@ So the layer reads, writes and syncs with `os`, and gathers neighbouring writes.
 
 A rollback journal syncs four times for each commit. So the table of keys keeps one transaction open, and commits every 10 s or 8,192 keys. The log has the rest.
 
-A crash in mid-commit together with damage to the journal can still leave a wrong file with valid checksums. That takes two faults within one commit, and is an open bug.
-Rebuilding after every crash in mid-commit would end it, but a large ledger would then often take minutes after a kill. A synced checksum of the journal is the fix to try.
+A crash in mid-commit together with damage to the journal could still leave a wrong file with valid checksums.
+Rebuilding after every crash in mid-commit would end it, but a large ledger would then often take minutes after a kill. So the journal [has a synced checksum](../bugs/store/damaged-rollback-journal.md) too.
 
 ## On real processes
 

@@ -191,7 +191,7 @@ def check_tables(folder, seeds, *, is_open):
             table.apply(records)
             table.save() if is_open else table.close()
             files = [each for each in folder.glob(f"keys/{FILE_NAME}*") if each.stat().st_size]
-            path = Random(seed).choices(sorted(files), [4, 1, 1][: len(files)])[0]
+            path = Random(seed).choices(sorted(files), [4, 1, 1, 1][: len(files)])[0]
             path.write_bytes(harmed(path.read_bytes().ljust(PAGE, b"\0"), seed))
             if is_open:
                 with table._file.transaction():
@@ -253,7 +253,7 @@ def test_a_cache_waits_for_its_disk_only_in_calls_that_let_other_threads_run(tmp
     with closing(CacheFile(tmp_path, "c")) as file, file.transaction():
         file.execute("CREATE TABLE t (n)")
     assert on_disk == {str(path): path.read_bytes() for path in tmp_path.glob("c.sqlite*")}
-    assert len({call.args for call in sync.mock_calls}) == len(on_disk) == 3
+    assert len({call.args for call in sync.mock_calls}) == len(on_disk) == 4
 
 
 def test_a_cache_is_rolled_back_and_not_rebuilt_after_a_crash_in_mid_commit(tmp_path):
@@ -268,6 +268,58 @@ def test_a_cache_is_rolled_back_and_not_rebuilt_after_a_crash_in_mid_commit(tmp_
             shutil.copytree(live, tmp_path / "crashed")
     with closing(CacheFile(tmp_path / "crashed", "c")) as file, file.transaction():
         assert file.execute("SELECT SUM(n) FROM t") == [(100,)]
+
+
+def crashes(folder, monkeypatch, spills):
+    """The files of a cache before each write of a transaction that changes every row."""
+    images, real_write = [], os.pwrite
+
+    def write(*what):
+        images.append({path.name: path.read_bytes() for path in folder.glob("c.sqlite*")})
+        return real_write(*what)
+
+    with closing(CacheFile(folder, "c")) as file, monkeypatch.context() as patch:
+        with file.transaction():
+            file.execute("CREATE TABLE t (bill, filler)")
+            file.execute_many("INSERT INTO t VALUES ('37 rows', ?)", [(bytes(1000),)] * 30)
+        patch.setattr(sql_sums, "pwrite", write)
+        with file.transaction():
+            for half in "<=", ">":
+                file.execute(f"UPDATE t SET bill = '38 rows' WHERE rowid {half} 15")
+                if spills:
+                    file._connection.cache_flush()
+    return images
+
+
+def bills_after(folder, image):
+    put(folder, "other", b"")
+    for name, data in image.items():
+        (folder / name).write_bytes(data)
+    with closing(CacheFile(folder, "c")) as file, file.transaction():
+        return file.execute("SELECT bill, COUNT(*) FROM t GROUP BY bill")
+
+
+BEFORE, AFTER = [("37 rows", 30)], [("38 rows", 30)]
+
+
+def test_a_crash_at_any_write_of_a_commit_costs_no_rebuild(tmp_path, monkeypatch):
+    images = crashes(tmp_path, monkeypatch, spills=False)
+    found = [bills_after(tmp_path / "crashed", image) for image in images]
+    assert found == [BEFORE] * (len(found) - 1) + [AFTER]
+
+
+@pytest.mark.parametrize("spills", [False, True])
+def test_a_crash_in_mid_commit_and_a_damaged_journal_give_no_wrong_cache(
+    tmp_path, monkeypatch, spills
+):
+    images, journal = crashes(tmp_path, monkeypatch, spills), "c.sqlite-journal"
+    for seed, image in enumerate(images):
+        sound = image[journal].ljust(PAGE, b"\0")
+        edited, headless = sound.replace(b"37 rows", b"77 rows"), bytes(SECTOR) + sound[SECTOR:]
+        harms = [{journal: each} for each in (sound, edited, headless, b"", harmed(sound, seed))]
+        for harm in [*harms, {"c.sqlite-seal": bytes(16)}]:
+            with suppress(DamagedError):
+                assert bills_after(tmp_path / "crashed", image | harm) in (BEFORE, AFTER), seed
 
 
 @pytest.mark.parametrize("is_open", [False, True])

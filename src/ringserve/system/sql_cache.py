@@ -19,9 +19,10 @@ SETUP = f"""
     PRAGMA page_size = {sql_sums.PAGE_BYTES};
     PRAGMA journal_mode = PERSIST;
     PRAGMA journal_size_limit = {MAX_IDLE_WAL_BYTES};
-    PRAGMA synchronous = FULL;
+    PRAGMA synchronous = NORMAL;
     PRAGMA cache_size = -65536;
 """
+"""`FULL` would only add a sync against a half-written journal, which its seal already shows."""
 
 
 class CacheFile(Database):
@@ -61,7 +62,8 @@ class CacheFile(Database):
 
     def _paths(self) -> Iterable[Path]:
         """Releases up to 0.14.0 kept a write-ahead log."""
-        return (Path(f"{self.path}{end}") for end in ("", "-sums", "-journal", "-wal", "-shm"))
+        ends = "", "-sums", "-seal", "-journal", "-wal", "-shm"
+        return (Path(f"{self.path}{end}") for end in ends)
 
     def _begin(self) -> None:
         if not self._connection.in_transaction:
@@ -76,8 +78,8 @@ class CacheFile(Database):
 
     def _open_file(self, path: Path) -> Any:
         self._take_lock(path)
-        has_sums = sql_sums.sums_of(path).exists() and not Path(f"{path}-wal").exists()
-        if not (path.exists() and has_sums):
+        needed = path, sql_sums.sums_of(path), sql_sums.seal_of(path)
+        if not all(map(Path.exists, needed)) or Path(f"{path}-wal").exists():
             if self._was_open:
                 raise DamagedError(f"{path} or its checksums were deleted")
             for each in self._paths():  # What an earlier release has left has misled nobody.

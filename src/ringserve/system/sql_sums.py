@@ -4,18 +4,24 @@ A checksum inside its page cannot show a lost write, since the page's earlier ve
 one too. A rollback writes its pages through this layer as well, so a crash leaves both files right.
 It does not cover a write-ahead log, so use a rollback journal.
 
+A rollback from a damaged journal would give wrong pages valid checksums. So a third file, the seal,
+has the length and checksum of the journal that a crash needs. It is set before any page is written,
+and is that of an empty journal once they are all synced.
+
 APSW's own methods hold the interpreter's lock, so a stalled disk would stop the event loop. The
 cache and its journal are therefore read, written and synced here.
 """
 
 import functools
 import os
+import struct
+from contextlib import closing
 from os import pread, pwrite
 from pathlib import Path
 from typing import Any
 
 import apsw
-from xxhash import xxh3_64_digest
+from xxhash import xxh3_64, xxh3_64_digest
 
 from ringserve.system.errors import DamagedError
 from ringserve.system.files import sync_folder
@@ -26,10 +32,15 @@ SUM_BYTES = 8
 HEADER_BYTES = 100
 """SQLite looks at these before it has rolled a crash back. It reads their page whole later."""
 BUFFER_BYTES = 1 << 20
+_SEAL = struct.Struct("<Q8s")
 
 
 def sums_of(path: Path) -> Path:
     return path.with_name(f"{path.name}-sums")
+
+
+def seal_of(path: Path) -> Path:
+    return path.with_name(f"{path.name}-seal")
 
 
 class _Buffered:
@@ -79,10 +90,51 @@ class _Buffered:
         if descriptor >= 0:
             os.close(descriptor)
 
-    __del__ = xClose
+    __del__ = close = xClose
 
     def xFileControl(self, op: int, pointer: int) -> bool:
         return False
+
+
+class _Journal(_Buffered):
+    def __init__(self, cache: Path) -> None:
+        self._path, self._seal = cache.with_name(f"{cache.name}-journal"), seal_of(cache)
+        self._end = 0
+        """How much of the file this transaction has written. The rest is left from earlier ones."""
+        super().__init__(self._path)
+
+    def _seal_for(self, length: int) -> bytes:
+        digest = xxh3_64()
+        for at in range(0, length, BUFFER_BYTES):
+            digest.update(self.xRead(min(BUFFER_BYTES, length - at), at))
+        return _SEAL.pack(length, digest.digest())
+
+    def seal(self, length: int) -> None:
+        with closing(_Buffered(self._seal)) as file:
+            file.xWrite(self._seal_for(length), 0)
+            file.xSync(0)
+
+    def verify(self) -> None:
+        """Leave only what was sealed, since no page was written on the strength of the rest."""
+        kept, size = self._seal.read_bytes(), self.xFileSize()
+        length = int.from_bytes(kept[:8], "little")
+        if length > size or kept != self._seal_for(length):
+            raise DamagedError(f"{self._path} fails its checksum")
+        if size > length:
+            self.xTruncate(length)
+
+    def xWrite(self, data: Any, offset: int) -> None:
+        if not (offset or any(data)):  # SQLite ends a commit or a rollback by zeroing the header.
+            self._end = 0
+            self.seal(0)
+        else:
+            self._end = max(self._end, offset + len(data))
+        super().xWrite(data, offset)
+
+    def xSync(self, flags: int) -> None:
+        super().xSync(flags)
+        if self._end:
+            self.seal(self._end)
 
 
 class _File(apsw.VFSFile):
@@ -133,7 +185,8 @@ class _Layer(apsw.VFS):
         if flags[0] & apsw.SQLITE_OPEN_MAIN_DB:
             return _File(name, flags)
         if flags[0] & apsw.SQLITE_OPEN_MAIN_JOURNAL:
-            return _Buffered(Path(name if isinstance(name, str) else name.filename()))
+            path = name if isinstance(name, str) else name.filename()
+            return _Journal(Path(path.removesuffix("-journal")))
         return super().xOpen(name, flags)
 
 
@@ -145,4 +198,8 @@ def _layer() -> apsw.VFS:
 
 def connect(path: Path) -> apsw.Connection:
     _layer()
+    with closing(_Journal(path)) as journal:
+        if not sums_of(path).exists():
+            journal.seal(0)
+        journal.verify()
     return apsw.Connection(str(path.absolute()), vfs=NAME)
