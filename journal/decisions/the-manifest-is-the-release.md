@@ -53,6 +53,8 @@ SmolLM2-135M-Instruct, 271 MB in three shards, with a loader, two hosts and a ga
 
 ## What is given up
 
+The first of these was [taken back](../bugs/weights/same-validator-kept-old-weights.md) in 0.15.0.
+
 A source that changes a file and keeps its size and validator is not noticed if the nodes have the old bytes. The manifest's
 release serves, and `load` says that nothing has changed. So `tensor-changes-between-two-loads.py`, whose server gives no
 validator, is no longer refused. [No design](../bugs/weights/model-is-read-again.md) can pass both it and

@@ -18,9 +18,9 @@ from tests.loader.disks import WithDisks, pin_of
 from tests.loader.scenes import PAIR, Answering, begin, cut_off, lose, roll_back
 from tests.loader.world import Node, World, plan
 from tests.weights import releases
-from tests.weights.releases import publish, release, tune, upload
+from tests.weights.releases import release, upload
 
-plan_file, web = releases.plan, releases.web
+plan_file = releases.plan
 ON_H1, ON_H2 = plan("a", {"east": "h1"}), plan("b", {"east": "h2"})
 
 
@@ -39,14 +39,6 @@ def test_a_folder_with_no_manifest_that_is_half_overwritten_is_refused(tmp_path,
     before = read_plan(path)[1] if new == "config.json" else None
     upload(release(tmp_path / "v2", seed=1, rope_theta=5e5), folder, new)
     assert is_refused(path, before)
-
-
-@known("only reading the whole model again could show it")
-def test_a_file_that_changes_under_the_same_size_and_validator_is_noticed(tmp_path, web, plan_file):
-    publish(folder := release(tmp_path / "v1"))
-    _, pin = read_plan(path := plan_file(f"{web.url}/v1"))
-    tune(folder, pin, whole=True, at=releases.LONG_AGO)
-    assert is_refused(path, pin)
 
 
 @known("a whole copy beside the model is not opened")

@@ -73,7 +73,8 @@ def test_no_remote_weights_are_read_while_the_source_agrees(tmp_path, web, plan,
     web.folder, web.etag, read = release(tmp_path / "v1"), etag, weights_read(web)
     made = publish(web.folder)
     _, first = read_plan(plan(web.url))
-    assert read_plan(plan(web.url), None, after(first))[1] == first
+    amended = None if etag is by_content else lambda source: first
+    assert read_plan(plan(web.url), None, after(first), amended)[1] == first
     assert (first.bare, first.inventory.digest()) == (made.pin.bare, made.inventory.digest())
     assert read == []
 
@@ -92,11 +93,23 @@ def test_a_changed_validator_is_refused_unless_the_bytes_are_the_same(
     _, first = read_plan(path, given)
     assert first.bare == made.pin.bare and read == []
     os.utime(folder / SHARD, (LONG_AGO + 1,) * 2)
-    assert read_plan(path, given, after(first))[1].bare == first.bare
+    assert read_plan(path, given, after(first), lambda source: first)[1].bare == first.bare
     assert set(read) == {SHARD}
     tune(folder, made.pin, whole=whole, at=LONG_AGO + 1)
     with pytest.raises(PlanError, match=f"{SHARD} has changed since"):
         read_plan(path, given, after(first))
+
+
+@pytest.mark.parametrize("whole", [True, False])
+def test_a_file_that_changes_under_the_same_size_and_validator_is_noticed(
+    tmp_path, web, plan, whole
+):
+    publish(folder := release(tmp_path / "v1"))
+    _, first = read_plan(path := plan(f"{web.url}/v1"))
+    assert read_plan(path, None, after(first))[1] == first
+    tune(folder, first, whole=whole, at=LONG_AGO)
+    with pytest.raises(PlanError, match=f"{SHARD} has changed since"):
+        read_plan(path, None, after(first))
 
 
 def test_a_generation_with_no_validators_vouches_for_no_file(tmp_path, web, plan):
@@ -316,13 +329,24 @@ def test_load_remembers_validators_and_says_when_nothing_changes(cluster, tmp_pa
         written := replace(cluster.plan(east, model=web.url, stand_in=BRISK), model=tmp_path / "v1")
     )
     read.clear()
-    assert "nothing has changed" in cluster.run("load", written).stderr and read == []
+    assert cluster.run("load", written, "--amend").returncode == 0 and read == []
+    assert "nothing has changed" in cluster.run("load", written).stderr
     upload(tmp_path / "v2", web.folder, WEIGHTS)
     for words in ("load",), ("check",), ("load", "--force"):
         done = cluster.run(*words, written, check=False)
         assert done.returncode == 1 and f"{WEIGHTS} has changed since" in done.stderr
     upload(tmp_path / "v2", web.folder, MANIFEST)
     assert f"differ from generation 1's: {WEIGHTS}\n" in cluster.run("load", written).stderr
+
+
+def test_new_weights_beside_a_copied_manifest_are_refused_at_a_new_url(cluster, tmp_path, web):
+    write_model(folder := tmp_path / "v1", 3, 1)
+    publish(folder, stand_in=BRISK)
+    rot(shutil.copytree(folder, tmp_path / "v2") / WEIGHTS)
+    east = ring("east", "h1", 3)
+    old, new = (cluster.plan(east, model=f"{web.url}/v{n}", stand_in=BRISK) for n in (1, 2))
+    cluster.up(replace(old, model=folder))
+    assert f"{WEIGHTS} has changed since" in cluster.run("load", new, check=False).stderr
 
 
 def test_a_manifest_is_the_release_where_the_command_cannot_see_the_folder(cluster, tmp_path):

@@ -276,7 +276,8 @@ class GetLoad(Struct, frozen=True, tag=True):
 
     which: int | Literal["newest", "previous", "today", "read"]
     """A generation, the newest load that is wanted, what a rollback loads by default, the load
-    whose rings settled last, or the last to read its source, which `model` then names."""
+    whose rings settled last, or the last to read its source, which `model` then names. It may
+    instead be the digest of the load's inventory."""
     model: str = ""
     compared: tuple[Plan, Pin] | None = None
     """Also say what a load of these would do to that model now."""

@@ -3,7 +3,10 @@
 Hosts check only the bytes that they fetch, so they would not notice new files under an old
 manifest. A missing file, an added one or another size contradicts a manifest outright. A validator
 (an ETag and a time) only casts doubt on a file, which is then read and hashed. A folder is always
-read, and so are the small files. No other remote weights are.
+read, and so are the small files.
+
+A web server's validator may outlast a change, since it is made of a size and a time. So under a
+manifest that has been loaded before, its files are all read, unless their ETags are their hashes.
 """
 
 import hashlib
@@ -69,7 +72,12 @@ class Folder:
 
 
 def compare(
-    source: Source | Folder, manifest: Manifest, path: object, earlier: Inventory | None = None
+    source: Source | Folder,
+    manifest: Manifest,
+    path: object,
+    earlier: Inventory | None = None,
+    *,
+    trusts_validators: bool = False,
 ) -> tuple[WholeFile, ...]:
     """Return the manifest's files with today's validators, or raise `StaleError`.
 
@@ -105,7 +113,8 @@ def compare(
         name: replace(file, validator=versions[name].validator if name in versions else "")
         for name, file in files.items()
     }
-    doubted = _doubted(replace(manifest.inventory, whole=tuple(now.values())), earlier)
+    today = replace(manifest.inventory, whole=tuple(now.values()))
+    doubted = _doubted(today, earlier, trusts_validators)
     due = [
         name
         for name, found in versions.items()
@@ -129,15 +138,17 @@ def _hash_form(etag: str) -> str:
     return re.sub(r"^[0-9a-f]{32,}", lambda digits: "#" * len(digits[0]), etag)
 
 
-def _doubted(now: Inventory, earlier: Inventory | None) -> set[str]:
-    """The files whose validators changed with the same manifest, or stayed with other bytes."""
+def _doubted(now: Inventory, earlier: Inventory | None, is_trusted: bool) -> set[str]:
+    """The files that may have changed under one manifest, or kept a validator with new bytes."""
     if not earlier:
         return set()
     before = {file.name: file.validator for file in earlier.whole}
     if changed := now.differing(earlier):
         kept = {f.name for f in now.whole if f.validator and f.validator == before.get(f.name)}
         return kept & changed
-    return {file.name for file in now.whole if file.validator != before.get(file.name)}
+    return {
+        file.name for file in now.whole if not is_trusted or file.validator != before.get(file.name)
+    }
 
 
 def _has_bytes(source: Source | Folder, inventory: Inventory, file: WholeFile, size: int) -> bool:

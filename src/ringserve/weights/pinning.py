@@ -37,7 +37,7 @@ from ringserve.weights.remote import MissingError, RefusedError, Source
 log = logging.getLogger(__name__)
 
 Earlier = Callable[[str], Inventory | None]
-"""Gives what the cluster last loaded from this folder or URL."""
+"""Gives what the cluster last loaded from this folder or URL, or with this inventory's digest."""
 
 
 def resolve_model(text: str, base: Path) -> Path:
@@ -140,7 +140,7 @@ def _read_manifest(path: Path) -> Manifest:
         return manifest.decode(read_file(path))
 
 
-def _pin_url(written: Plan, given: Path | None, earlier: Earlier) -> Manifest:
+def _pin_url(written: Plan, given: Path | None, earlier: Earlier, *, amends: bool) -> Manifest:
     """With a manifest that is `given`, this machine need have no access to the source."""
     url, patience_s = public(written.model), written.reload.place_s
     name = given or f"{url}/{MANIFEST}"
@@ -152,7 +152,10 @@ def _pin_url(written: Plan, given: Path | None, earlier: Earlier) -> Manifest:
         if given:
             with suppress(MissingError, RefusedError):  # Either is an answer.
                 Source(written.model, probing=True).peek(CONFIG)
-        whole = compare(Source(written.model, patience_s), found, name, earlier(url))
+        source, before = Source(written.model, patience_s), earlier(url)
+        if not (before or amends):  # The manifest may have been copied with another release.
+            before = earlier(found.inventory.digest())
+        whole = compare(source, found, name, before, trusts_validators=amends or source.is_bucket)
     # Whoever publishes a model names its bytes, but no folder or other URL for nodes to read.
     inventory = replace(found.inventory, whole=whole, copy="", hub="")
     return replace(found, folder=url, pin=replace(found.pin, inventory=inventory))
@@ -234,7 +237,7 @@ def read_plan(
             settings = own_settings(written.settings, backend_named(pin.backend).settings_table)
             model = Manifest(model=gone, folder=gone, settings=settings, pin=renewed(pin))
         elif is_url(written.model):
-            model = _pin_url(written, manifest_path, earlier)
+            model = _pin_url(written, manifest_path, earlier, amends=amended is not None)
         elif manifest_path:
             model = _pin_by_manifest(written, base, manifest_path)
         elif not (model := _pin_folder(written, base)).inventory.hub:

@@ -10,6 +10,7 @@ from ringserve.loader.review import Review
 from ringserve.loader.rollout import amendments, following, sameness, ways_back
 from ringserve.loader.rollout.loads import saved_with, undoes
 from ringserve.protocol import operator
+from ringserve.protocol.control import Load
 from ringserve.protocol.plan.diff import swap_stops_all
 from ringserve.system.errors import RingserveError
 
@@ -24,7 +25,7 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
         load = state.load(made if request.change_id else request.which)
     elif request.which == "read":
         for _, each in sorted((state.recent | state.live).items()):
-            if each.load.plan.model == request.model and not each.load.rolls_back:
+            if _has_read(each.load, request.model) and not each.load.rolls_back:
                 load = each
     elif request.model in models.known(state) if request.model else len({*names.values()}) < 2:
         lineage = models.chosen(state, request.model)
@@ -52,6 +53,13 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
         amends = pin.arithmetic == load.load.pin.arithmetic  # An amendment would keep that.
     undone = undoes(state, load.lineage, plan)
     return operator.Fetched(fetched, tuple(names), joins, stops_all, undone, amends)
+
+
+def _has_read(load: Load, name: str) -> bool:
+    """A folder or a URL has a slash, and a digest has none."""
+    if "/" in name or not (inventory := load.pin.inventory):
+        return load.plan.model == name
+    return name in (load.plan.model, inventory.digest())
 
 
 def _target(intent: Intent, request: operator.GetLoad) -> Target | None:
