@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve import __version__
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import RingState
 from tests.loader.scenes import (
@@ -250,3 +251,21 @@ def test_the_amendment_of_a_canary_waits_for_a_host_in_contact_to_stop_the_old_s
     world["g1"].busy = False
     pause(world, "h1", 0.5)
     assert world.answer(waiting) == op.Settled(2, held=True)
+
+
+def test_a_canary_s_ids_are_not_doubted_once_an_earlier_release_s_gateway_has_joined():
+    def is_sealed():
+        return world.core.fleet.gateways["g1"].sent.loads[-1].load.is_sealed
+
+    world = World(gateways="g1 g2")
+    world.load(plan("a"))
+    world.load(plan("b"), share=0.5)
+    hello = world.hello
+    for software, expected in (__version__, True), ("0.14.0", False), (__version__, False):
+        world.hello = lambda node, software=software: replace(hello(node), software=software)
+        world.hang_up("g2")
+        world.run(3)
+        assert is_sealed() == expected
+    world.restart()
+    world.run(6)
+    assert not is_sealed()

@@ -16,7 +16,11 @@ doubted while the canary has a share: any client can then draw it, and stay ther
 The first version also refused earlier releases' ids, which the upgrade tests caught. The loader now marks a canary that it saves while every
 gateway has its own release, and only such a canary's ids are doubted.
 
-**Test.** `test_an_edited_id_does_not_choose_a_canary_that_has_no_share`. The script passes.
+That mark outlived a gateway's return to 0.14.0, whose ids then got 403 at the other gateways. The journal's record of such a
+gateway's join now takes the mark from every live canary, for good.
+
+**Tests.** `test_an_edited_id_does_not_choose_a_canary_that_has_no_share` and
+`test_a_canary_s_ids_are_not_doubted_once_an_earlier_release_s_gateway_has_joined`. The script passes.
 
 **Cost.** At 0%, a resend by completion id gets a 403 if the request had its own `Idempotency-Key`, whose nonce is the key's. The key itself
-still works, as does `Last-Event-ID`. A canary that was loaded before or during an upgrade is not guarded. A stored load has one more optional field.
+still works, as does `Last-Event-ID`. A canary that has run beside another release's gateway is not guarded. A stored load and a node's join have one more optional field each.

@@ -24,6 +24,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
+from ringserve import __version__
 from ringserve.host.health.usual import SAMPLE_S
 from ringserve.idempotency.rules import Facts
 from ringserve.loader import commands
@@ -445,12 +446,14 @@ class Loader:
         source = journal.state.sources.get(key, "")
         if node.role == "gateway" and (moved or source != node.source):
             self._new_names.add(node.name)
-        if moved or source != node.source:
+        is_other = node.role == "gateway" and node.hello.software != __version__
+        unseals = is_other and any(live.load.is_sealed for live in journal.state.live.values())
+        if moved or source != node.source or unseals:
             is_elsewhere = source not in ("", node.source)
             # A gateway's memory may be a copy, while the machine that had it holds a lease.
             may_be_clone = node.role == "gateway" and is_elsewhere
             stranger = may_be_clone or (join.known is None and (moved or is_elsewhere))
-            journal.write(records.NodeJoined(*key, join.address, stranger, node.source))
+            journal.write(records.NodeJoined(*key, join.address, stranger, node.source, unseals))
         runs.begin(journal, node.hello.incarnation, *key)
         return None
 

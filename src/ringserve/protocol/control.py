@@ -66,7 +66,7 @@ class Load(Struct, frozen=True):
     label: str = ""
     """The operator's name for the weights."""
     is_sealed: bool = False
-    """It was saved as a canary while every gateway sealed its ids: see `gateway.seals`."""
+    """It was saved as a canary, and all gateways since have sealed ids: see `gateway.seals`."""
 
     def ring_id(self, ring: str) -> RingId:
         return RingId(self.generation, self.load_id, ring, self.placements.get(ring, 0))

@@ -177,6 +177,8 @@ class NodeJoined(Struct, frozen=True, tag=True):
     """It remembered nothing, and is not where the name was before."""
     source: str = ""
     """The IP address that it dialled from."""
+    unseals: bool = False
+    """It is a gateway of another release, so the live canaries may give out ids with no seal."""
 
 
 class NodeLeft(Struct, frozen=True, tag=True):

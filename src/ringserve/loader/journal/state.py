@@ -407,6 +407,8 @@ class State(Struct):
             self.gateways_new |= {record.name}
         if record.role == "gateway":
             self._note_return(record)
+        for live in self.live.values() if record.unseals else ():
+            live.load = replace(live.load, is_sealed=False)
         self.roster(record.role)[record.name] = record.address
         self.sources[record.role, record.name] = record.source
 
