@@ -50,8 +50,8 @@ def test_an_unused_head_inside_a_spare_copy_is_refused(tmp_path, plan_file):
     assert is_refused(plan_file(folder))
 
 
-@known("the loader cannot tell a clone at the same address from a reboot")
-def test_a_clone_behind_the_same_address_does_not_confirm_for_its_original():
+@known("the loader cannot tell an exact clone at the same address from a reboot")
+def test_an_exact_clone_behind_the_same_address_does_not_confirm_for_its_original():
     world = World("h1 h2")
     world.load(ON_H1)
     world.set_up(False, "h1", "g1")

@@ -444,16 +444,20 @@ class Loader:
         # A new machine may take over a name in DNS too, and so have the same address.
         moved = journal.state.roster(node.role).get(node.name) != join.address
         source = journal.state.sources.get(key, "")
-        if node.role == "gateway" and (moved or source != node.source):
+        machine, earlier_machine = node.hello.machine, journal.state.machines.get(node.name, "")
+        is_news = moved or source != node.source or machine not in ("", earlier_machine)
+        if node.role == "gateway" and is_news:
             self._new_names.add(node.name)
         is_other = node.role == "gateway" and node.hello.software != __version__
         unseals = is_other and any(live.load.is_sealed for live in journal.state.live.values())
-        if moved or source != node.source or unseals:
+        if is_news or unseals:
             is_elsewhere = source not in ("", node.source)
+            is_elsewhere |= bool(machine) and earlier_machine not in ("", machine)
             # A gateway's memory may be a copy, while the machine that had it holds a lease.
             may_be_clone = node.role == "gateway" and is_elsewhere
             stranger = may_be_clone or (join.known is None and (moved or is_elsewhere))
-            journal.write(records.NodeJoined(*key, join.address, stranger, node.source, unseals))
+            joined = records.NodeJoined(*key, join.address, stranger, node.source, unseals, machine)
+            journal.write(joined)
         runs.begin(journal, node.hello.incarnation, *key)
         return None
 

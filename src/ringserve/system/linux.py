@@ -6,6 +6,8 @@ Conda's builds of Python are made for old systems, so on any kernel they also la
 
 import ctypes
 import fcntl
+import functools
+import hashlib
 import os
 import select
 import signal
@@ -159,3 +161,14 @@ def close_all_but(keep: Collection[int]) -> None:
         if descriptor > 2 and descriptor not in keep:
             with suppress(OSError):  # One was the listing's own.
                 os.close(descriptor)
+
+
+@functools.cache
+def machine_id() -> str:
+    """The same after a reboot, and another on a clone, which gets its own network cards."""
+    cards = (device.with_name("address") for device in Path("/sys/class/net").glob("*/device"))
+    names = {os.fsencode(os.uname().nodename)}
+    for path in Path("/etc/machine-id"), *cards:
+        with suppress(OSError):
+            names.add(path.read_bytes())
+    return hashlib.sha256(b"\0".join(sorted(names))).hexdigest()[:16]

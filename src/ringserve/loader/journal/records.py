@@ -179,6 +179,8 @@ class NodeJoined(Struct, frozen=True, tag=True):
     """The IP address that it dialled from."""
     unseals: bool = False
     """It is a gateway of another release, so the live canaries may give out ids with no seal."""
+    machine: str = ""
+    """See `Hello.machine`."""
 
 
 class NodeLeft(Struct, frozen=True, tag=True):

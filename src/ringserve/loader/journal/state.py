@@ -87,6 +87,8 @@ class State(Struct):
     runs: dict[int, Run] = {}
     runs_joined_at: dict[int, int] = {}
     """The entry that first noted each run."""
+    machines: dict[str, str] = {}
+    """The last `Hello.machine` of each gateway that has given one."""
 
     @property
     def term(self) -> int:
@@ -411,6 +413,8 @@ class State(Struct):
             live.load = replace(live.load, is_sealed=False)
         self.roster(record.role)[record.name] = record.address
         self.sources[record.role, record.name] = record.source
+        if record.machine:
+            self.machines[record.name] = record.machine
 
     def _leave(self, record: records.NodeLeft) -> None:
         if record.role == "gateway" and not record.stopped:
@@ -425,7 +429,9 @@ class State(Struct):
         self.sources.pop((record.role, record.name), None)
         if record.role == "agent":
             self.leftovers.pop(record.name, None)
-        elif record.stopped:
+            return
+        self.machines.pop(record.name, None)
+        if record.stopped:
             self.gateways_unfenced -= {record.name}
 
     def _note_return(self, record: records.NodeJoined) -> None:
