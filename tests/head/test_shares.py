@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.head.waiting import LOOK_AHEAD
+from ringserve.head.line import LOOK_AHEAD
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.sessions import Share
 from tests.head.effort import lines_run

@@ -1,20 +1,19 @@
 """Whether a ring takes a new prompt as on time, takes it as late, or refuses it.
 
-A prompt is on time if it and its tenant's other prompts can all meet their deadlines. Otherwise it
-is late, and gets what the others leave. It is refused if it would wait for longer than its tenant's
-`door` allows, whether for time or for room in the cache. All of this is judged at the tenant's own
-share, over all generations on the devices, so a flood gets no other tenant refused.
+A prompt is on time if it and the others in its line can all meet their deadlines. Otherwise it is
+late, and gets what the others leave. It is refused if it would wait for longer than the `door`
+allows, whether for time or for room in the cache. A small tenant has a line of its own, and is not
+shed while all that it asks for is small, so a flood does not get it refused.
 """
 
 import math
-from collections import Counter
 from collections.abc import Iterator
 
 from ringserve.head import shares
-from ringserve.head.door import BURST_S, Door
+from ringserve.head.door import BURST_S, Door, shed_wait_s
+from ringserve.head.line import Line
 from ringserve.head.rates import Peak
 from ringserve.head.session import Priority, Session, Tenant
-from ringserve.head.waiting import TenantQueue
 from ringserve.head.work import Work
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.sessions import Holdings
@@ -50,7 +49,7 @@ class Admission:
         self._work = work
         self._steady_rate = Peak(RATE_FALL_S)
         self._slowest = math.inf
-        """The ring's lowest top speed while some door has been shut."""
+        """The ring's lowest top speed while the door has been shut."""
         self._read_rate = Peak(RATE_FALL_S)
         """The plain rows a second that the ring has really read. Replays do not lower it."""
 
@@ -69,41 +68,54 @@ class Admission:
             return None
         if not self._has_seat(session, limits):
             return 1
-        door = work.devices.doors.get(tenant.name) or Door(now + BURST_S)
-        door.asked(now, work.devices.waiting.replays)
+        waiting, door = work.devices.waiting, work.devices.door or Door(now + BURST_S)
+        door.asked(now, waiting.replays)
+        own = waiting.queues.get(tenant.name) or Line()
+        more_rows = own.rows + min(work.pace.rows_for(session), waiting.step_rows)
+        line = own if waiting.is_small(tenant, more_rows) else waiting.line
+        asked_rows = more_rows + waiting.use.refused(tenant.name)
+        is_shed = door.is_shut and not waiting.is_small(tenant, asked_rows)
         is_new = not (request.later_turn or session.resumed)
-        is_late = not self._is_on_time(session, limits, now, sheds=door.is_shut and is_new)
+        is_late = not self._is_on_time(session, line, limits, now, sheds=is_shed and is_new)
         # Behind a shut door, a prompt gets in only if the queue is so short that it has a chance.
-        if is_late and (session.resumed or not door.is_shut):
-            session.priority, session.deadline = Priority.LATE, session.late_deadline(limits, 0)
+        if is_late and (session.resumed or not is_shed):
+            session.priority = Priority.LATE
+            session.deadline = waiting.late_deadline(session, limits, 0)
         if session.resumed:
             return None
         wait_s = self._wait_s(session, limits, now, is_late=is_late)
-        queued_s = wait_s if tenant.name in work.devices.waiting.queues else 0
-        longest_s = door.longest_wait_s(work.pace.budget.limits, queued_s, now, is_new=is_new)
-        if wait_s <= longest_s and self._has_room(session, limits, longest_s):
+        longest_s = door.longest_wait_s(work.pace.budget.limits, wait_s * bool(own.sessions), now)
+        shed_s = shed_wait_s(work.pace.budget.limits, is_new=is_new)
+        if is_shed and is_late and line is not own:
+            wait_s = max(wait_s, self._line_s)
+        is_soon = wait_s <= (shed_s if is_shed else longest_s)
+        if is_soon and self._has_room(session, limits, shed_s if door.is_shut else longest_s):
             return None
-        work.devices.doors[tenant.name] = door
+        work.devices.door = door
         door.refused(now)
+        waiting.use.refuse(tenant.name, work.pace.rows_for(session))
         return max(1, min(wait_s, limits.longest_wait_s) / 2)
 
-    def _is_on_time(self, new: Session, limits: Limits, now: float, *, sheds: bool) -> bool:
-        """Whether the tenant's prompts would meet their deadlines with this one among them.
+    def _is_on_time(
+        self, new: Session, queue: Line, limits: Limits, now: float, *, sheds: bool
+    ) -> bool:
+        """Whether a line's prompts would meet their deadlines with this one among them.
 
         A short prompt must be able to as well. Long ones have more time, so in an overload they
         would otherwise be the only ones to get in.
         """
         pace, waiting = self._work.pace, self._work.devices.waiting
-        queue = waiting.queues.get(new.tenant.name) or TenantQueue(0, 1)
         if new.tenant.is_slowed or (sheds and queue.late_rows >= 1):
             return False  # In an overload, new conversations would pass late prompts for ever.
-        now += limits.first_token_s * (SHED_MARGIN if sheds else MARGIN)
         end, own = queue.index(Priority.LATE), pace.rows_for(new)
         last = queue.sessions[max(queue.index(Priority.PROMPT), end - MOST_WEIGHED) : end]
         rows = queue.rows - queue.late_rows + own
-        row_s = self._seconds_for(new.tenant, rows, pace.prefill_rows_per_s) / max(rows, 1)
-        row_s /= 1 - queue.late_share
+        if queue is waiting.line:
+            row_s = waiting.line_row_s(rows, pace.prefill_rows_per_s, now)
+        else:
+            row_s = self._seconds_for(new.tenant, rows, pace.prefill_rows_per_s) / max(rows, 1)
         transit_s = shares.transit_s(self._work.devices, self._work.tenants, new.tenant, pace)
+        now += limits.first_token_s * (SHED_MARGIN if sheds else MARGIN)
         starts_at = now + transit_s + (rows - own - sum(map(waiting.rows_for, last))) * row_s
 
         def fits(more: float, due: float) -> bool:
@@ -142,18 +154,20 @@ class Admission:
         """Replays will end, so nobody is refused for being stuck behind them."""
         return 0 if self._work.devices.waiting.replays else tenant.stuck_s
 
-    def _queue_s(self, tenant: Tenant, queue: TenantQueue) -> float:
-        """A long prompt that is under way but late lets the others pass."""
-        waiting = self._work.devices.waiting
-        passed = sum(waiting.rows_for(s) for s in queue.started if s.priority is Priority.LATE)
-        rate = max(self._steady_rate.value, self._work.pace.prefill_rows_per_s)
-        return self._seconds_for(tenant, min(queue.rows, 2 * max(0, queue.rows - passed)), rate)
+    @property
+    def _rows_per_s(self) -> float:
+        return max(self._steady_rate.value, self._work.pace.prefill_rows_per_s)
+
+    @property
+    def _line_s(self) -> float:
+        return self._work.devices.waiting.line.rows_ahead / self._rows_per_s
+
+    def _queue_s(self, tenant: Tenant, queue: Line) -> float:
+        return self._seconds_for(tenant, queue.rows_ahead, self._rows_per_s)
 
     def _seconds_for(self, tenant: Tenant, rows: float, rows_per_s: float) -> float:
         work = self._work
-        seconds = work.devices.waiting.seconds_for(
-            tenant.name, tenant.share.weight, rows, rows_per_s
-        )
+        seconds = work.devices.waiting.seconds_for(tenant, rows, rows_per_s)
         # The rate is only what other tenants' streams leave now, and they will give way.
         owed = shares.owed_rows_per_s(work.devices, work.tenants, tenant, work.pace)
         return min(seconds, rows / owed) if owed else seconds
@@ -184,39 +198,31 @@ class Admission:
     # Time
 
     def tick(self, limits: Limits, passed_s: float, now: float) -> None:
-        work, waiting, doors = self._work, self._work.devices.waiting, self._work.devices.doors
+        work, waiting = self._work, self._work.devices.waiting
         self._steady_rate.follow(work.pace.prefill_rows_per_s, passed_s)
         self._read_rate.follow(work.devices.prefilled.per_s(now), passed_s * (not waiting.replays))
-        sessions: Counter[str] = Counter()
-        for tenant in work.devices.tenants:
-            sessions[tenant.name] += tenant.sessions
-        waits_s = {
-            name: self._queue_s(queue.sessions[0].tenant, queue)
-            for name, queue in waiting.queues.items()
-            if len(queue.sessions) > 1 and queue.sessions[-1].priority is Priority.LATE
-        }
-        for name in waits_s.keys() | doors.keys():
-            door = doors.setdefault(name, Door(now - passed_s + BURST_S))
-            if not door.tick(limits, waits_s.get(name, 0), sessions[name], now, waiting.replays):
-                del doors[name]
-        self._watch_speed()
+        self._tick_door(limits, passed_s, now)
         self._time_stuck(passed_s, now)
 
-    def _watch_speed(self) -> None:
-        shut = [door for door in self._work.devices.doors.values() if door.is_shut]
+    def _tick_door(self, limits: Limits, passed_s: float, now: float) -> None:
+        devices, waiting = self._work.devices, self._work.devices.waiting
+        wait_s = self._line_s if len(waiting) > 1 and waiting.line.has_late else 0
+        door = devices.door or Door(now - passed_s + BURST_S)
+        late = {name for name, queue in waiting.queues.items() if queue.has_late}
+        sessions = sum(each.sessions for each in devices.tenants if each.name in late)
+        devices.door = door if door.tick(limits, wait_s, sessions, now, waiting.replays) else None
         speed = self._work.pace.most_rows_per_s
-        self._slowest = min(self._slowest, speed) if shut else math.inf
+        self._slowest = min(self._slowest, speed) if door.is_shut else math.inf
         if speed > RECOVERED * self._slowest:
-            self._slowest = speed
-            for door in shut:
-                door.is_outdated = True
+            self._slowest, door.is_outdated = speed, True
 
     def _time_stuck(self, passed_s: float, now: float) -> None:
         """New prompts are stuck if their tenant is slowed, or none of the rows ahead can leave."""
         waiting, since = self._work.devices.waiting, now - passed_s
         stuck = set()
         for each in self._work.queues.waiting:
-            line = each.tenant if each.lacks_room else waiting.queues[each.tenant.name]
+            queue = waiting.queues[each.tenant.name]
+            line = each.tenant if each.lacks_room else queue if queue.leads else waiting.line
             stands_still = line.served_at < since and not waiting.replays
             if stands_still or each.is_barred:
                 stuck.add(each.tenant)

@@ -137,8 +137,8 @@ class Batcher:
     def _make_late(self, session: Session) -> None:
         pace = self._pace
         reading_s = session.started * pace.rows_for(session) / pace.most_rows_per_s
-        deadline = session.late_deadline(pace.budget.limits, reading_s)
-        self._queues.waiting_for(session).make_late(session, deadline)
+        waiting = self._queues.waiting_for(session)
+        waiting.make_late(session, waiting.late_deadline(session, pace.budget.limits, reading_s))
 
     def _fitting(self, session: Session, rows: float) -> tuple[int, float]:
         """How many of a session's rows fit in so many plain rows, and how many of those remain."""

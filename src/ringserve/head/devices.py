@@ -25,7 +25,7 @@ class Devices:
         """The replay and chat classes."""
         self.flex = Waiting()
         """Flex work gets only the time and the room that `waiting` leaves."""
-        self.doors: dict[str, Door] = {}
+        self.door: Door | None = None
         self.heads: dict[Tenants, Pace] = {}
         self.tokens = Rate()
         self.prefilled = Rate()

@@ -1,8 +1,9 @@
-"""How long a tenant's queue may be when a prompt arrives that cannot be on time.
+"""How long a ring's queue may be when a prompt arrives that cannot be on time.
 
 A queue helps with a burst, and with clients that each wait for their answers. In an overload it
 would only spend the ring on late prompts. So the door shuts once refusals last, or the queue grows
-and its clients are no fixed pool. A shut door allows almost no queue.
+and its clients are no fixed pool. A shut door allows almost no queue,
+except to small tenants. All tenants have one door, since a thousand small queues show no overload.
 
 The retries of waiting clients look like an overload until they are let in. So the door opens again
 when refusals stop, when demand falls, when the ring gets much faster, and from time to time.
@@ -21,14 +22,11 @@ BURST_QUEUES = 3.2
 """The longest queue that a burst may leave, in times `queue_s`. 800 clients can start together."""
 FEW_REFUSALS = 8
 """So many in a row may be chance, as when a few long prompts find the cache full."""
-FULL = 0.7
-"""A queue that takes this share of `queue_s` to read is too long to wait for a lull."""
 LONG = 0.5
 """A queue that takes this share of `first_token_s` to read, for `queue_s` on end, has settled."""
 WANDER = 0.5
-GROWN = 1.2
 """A fixed pool of clients then keeps its sessions within so many square roots of their number.
-It is an overload if they leave that range and the queue grows this much, or at all after a lift."""
+It is an overload if they leave that range and the queue has grown."""
 CALM_S = 20.0
 """An overload is over after so long with no refusal."""
 FIRST_SHUT_S = 30.0
@@ -42,9 +40,13 @@ LATER_QUEUE = 0.28
 With a longer queue they would all be late."""
 
 
+def shed_wait_s(limits: Limits, *, is_new: bool) -> float:
+    return min(limits.queue_s, (NEW_QUEUE if is_new else LATER_QUEUE) * limits.first_token_s)
+
+
 @dataclass(slots=True)
 class Door:
-    """It exists while its tenant has late prompts or refusals, in any generation."""
+    """It exists while the ring has late prompts or refusals, in any generation."""
 
     burst_until: float
     burst_s: float = 0
@@ -52,7 +54,7 @@ class Door:
     settled_at: float = math.inf
     pool: int = 0
     pool_wait_s: float = 0
-    """The tenant's sessions and its queue at `settled_at`."""
+    """The sessions of the tenants that have late prompts, and the queue, at `settled_at`."""
     refusing_since: float = math.inf
     refusals: int = 0
     refused_at: float = -math.inf
@@ -61,8 +63,6 @@ class Door:
     has_reopened: bool = False
     is_outdated: bool = False
     """It was shut on a ring that has since become much faster."""
-    clears: bool = False
-    """It is shut on a queue so long that no lull would read it, so late prompts go first."""
     demands: dict[float, Rate] = field(default_factory=lambda: {s: Rate(s) for s in FALLS})
     excess: dict[float, float] = field(default_factory=lambda: dict.fromkeys(FALLS, 0))
     """The requests in each of those times that are known to be too many."""
@@ -77,11 +77,8 @@ class Door:
     def is_shut(self) -> bool:
         return self.shut_at < math.inf
 
-    def longest_wait_s(self, limits: Limits, wait_s: float, now: float, *, is_new: bool) -> float:
-        """For a prompt that finds a queue of `wait_s`."""
-        if self.is_shut:
-            share = NEW_QUEUE if is_new else LATER_QUEUE
-            return min(limits.queue_s, share * limits.first_token_s)
+    def longest_wait_s(self, limits: Limits, wait_s: float, now: float) -> float:
+        """For a prompt that is not shed, and finds a queue of `wait_s`."""
         burst_s = wait_s if now < self.burst_until else self.burst_s
         return min(limits.queue_s + burst_s, BURST_QUEUES * limits.queue_s)
 
@@ -103,7 +100,6 @@ class Door:
         if replays:
             self.burst_until, self.settled_at = now + BURST_S, math.inf
         self.burst_s = wait_s if now < self.burst_until else min(self.burst_s, wait_s)
-        self.clears = self.is_shut and (self.clears or wait_s > FULL * limits.queue_s)
         if self.is_shut:
             self._watch_demand(limits, wait_s, now)
         elif wait_s <= LONG * limits.first_token_s and not self.has_reopened:
@@ -112,7 +108,7 @@ class Door:
             self.settled_at = min(self.settled_at, now + limits.queue_s)
             self.pool, self.pool_wait_s = sessions, wait_s
         elif abs(sessions - self.pool) > WANDER * math.sqrt(self.pool) + 1:
-            if wait_s > (1 if self.has_reopened else GROWN) * self.pool_wait_s:
+            if wait_s > self.pool_wait_s:
                 self._shut(now)
         elif now > self.settled_at + limits.queue_s:
             self.has_reopened = False

@@ -102,16 +102,15 @@ class Regulator:
         self._blocked = sum(each.lacks_room for each in devices.waiting)
         self._short_s = SHORT_S if self._blocked else self._short_s - passed_s
         self._decode_share = shares.divide(devices, pace, now, self._queues.unserved_s)
-        doors = devices.doors.values()
-        queues = devices.waiting.queues.values()
-        is_flooded = bool(doors) or any(q.sessions[0].priority < Priority.PROMPT for q in queues)
+        door = devices.door
+        has_answers = bool(devices.waiting.line.index(Priority.PROMPT))
         read = PREFILL_ROOM * devices.prefilled.per_s(now) / pace.most_rows_per_s
         most = FREE_BESIDE_FLEX if devices.flex or self._queues.spare else MOST_FREE
-        self._free = min(1 - read, most) * (self._decode_share == 1 and not doors)
+        self._free = min(1 - read, most) * (self._decode_share == 1 and not door)
         has_rivals = len({each.name for each in devices.tenants}) > 1
         is_slowed = any(each.is_slowed for each in devices.tenants)
-        self._is_contested = has_rivals and (is_flooded or is_slowed)
-        is_shut = any(each.is_shut for each in doors)
+        self._is_contested = has_rivals and (has_answers or is_slowed)
+        is_shut = door and door.is_shut
         self._stretched_s = STRETCHED_S if is_shut else self._stretched_s - passed_s
         self._size()
         self._time_gaps(limits, passed_s, now)

@@ -21,7 +21,6 @@ from ringserve.backends.answer import Ending
 from ringserve.backends.attachments import attachment
 from ringserve.head import digests
 from ringserve.head.states import AWAITS_PREFILL, State
-from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open, Share
 from ringserve.rows import BLOCK_ROWS, CHOICE_SHIFT, HAS_SAMPLER, PROBE, SAMPLE, TokenIds, tenant_id
@@ -32,11 +31,6 @@ _STAMP = struct.Struct("<16s8sII")
 """The fields of `rows.STAMP`."""
 NO_SEAT = -1
 _LENDING = {State.NEW, *AWAITS_PREFILL, State.PREFILLED, State.PREEMPTED}
-LATE_QUEUES = 3.5
-"""A late prompt is to start within so many times `queue_s`. A queue of `queue_s` that never clears,
-as with clients that each wait for their answers, then makes about one prompt in so many late."""
-LATE_READING = 2.5
-"""A long one that has started lets others pass for so many times its own reading."""
 
 
 class Priority(IntEnum):
@@ -312,10 +306,6 @@ class Session(Whole):
     def tokens_left(self) -> int:
         """The most that it may still make."""
         return self.max_tokens - self.ending.count
-
-    def late_deadline(self, limits: Limits, reading_s: float) -> float:
-        long_s = max(0, reading_s - limits.first_token_s / 2)
-        return self.token_due + LATE_QUEUES * limits.queue_s + LATE_READING * long_s
 
     def digest(self, index: int) -> bytes:
         """Block -1 stands for the tenant and its salt."""

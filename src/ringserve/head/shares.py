@@ -8,6 +8,7 @@ All of this follows from the present load alone, so it ends with its cause.
 """
 
 from collections import defaultdict
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from ringserve.head.devices import Devices
@@ -29,9 +30,12 @@ MOST_BOOST = 7 / 8
 """The share of prefill that answers may take, at any weight, if they would be silent too long."""
 SHUT_SHARE = 0.25
 """Late prompts get this much in an overload, which leaves them nothing otherwise."""
+SURE_DECODE = 1 / 3
+"""A tenant's streams keep up to this much of the time, however many others have prompts waiting. A
+slowed stream misses its target for good, while the door can make room by shedding."""
 NEGLECTED_S = 2.0
 LATE_SHARES = 0.5, 0.9
-"""Late prompts get a part of their tenant's prefill once they need the first, up to the second."""
+"""Late prompts get a part of the line's prefill once they need the first, up to the second."""
 
 
 @dataclass(slots=True)
@@ -44,6 +48,10 @@ class _Want:
     urgent: float = 0
     """What its begun requests need of prefill."""
     speed: float = 1
+
+    @property
+    def asked(self) -> float:
+        return self.decode / MOST_DECODE + self.prefill
 
 
 def weigh(tenants: Tenants, pace: Pace) -> float:
@@ -73,6 +81,7 @@ def divide(devices: Devices, pace: Pace, now: float, unserved_s: float) -> float
             flying[tenant.name] += tenant.flying_rows
     _want_prefill(wants, flying, devices.waiting, pace)
     _press(wants, devices, pace, now, unserved_s)
+    _share_line(devices, pace, now)
     _fill(list(wants.values()))
     all_yield = all(want.speed < 1 for want in wants.values())
     for tenant in devices.tenants:
@@ -102,15 +111,9 @@ def _press(
     waiting, silence_s = devices.waiting, USABLE * pace.budget.limits.silence_s
     top_speed = SURE_SPEED * pace.most_rows_per_s
     queued = sum(wants[name].weight for name in waiting.queues)
-
-    def rate_for(sessions: list[Session], dues: list[float]) -> float:
-        """The least rate at which each of these ends by its time."""
-        rows = rate = 0.0
-        for due, own in sorted(zip(dues, map(waiting.rows_for, sessions), strict=True)):
-            rows += own
-            rate = max(rate, rows / max(due - now, 1e-3))
-        return rate
-
+    is_crowded = any(tenant.is_slowed for tenant in devices.tenants)  # Then streams make room.
+    waiting.use.tick(top_speed if is_crowded else pace.prefill_rows_per_s, now)
+    waiting.step_rows = pace.full_step_rows
     for name, queue in waiting.queues.items():
         want = wants[name]
         weight, answers = want.weight, queue.sessions[: queue.index(Priority.PROMPT)]
@@ -118,41 +121,69 @@ def _press(
         answers = [each for each in answers if not each.is_barred]
         if not all(each.lacks_room for each in answers):
             dues = [each.silent_since + unserved_s + silence_s for each in answers]
-            share = min(rate_for(answers, dues) / top_speed, MOST_BOOST)
+            share = min(_rate_for(waiting, answers, dues, now) / top_speed, MOST_BOOST)
             weight = max(weight, share / (1 - share) * (queued - weight))
             want.urgent = 1 if queue.has_replays else share
         waiting.set_weight(queue, weight)
-        queue.late_share = 0
+        waiting.rank(queue)
         if late := queue.sessions[queue.index(Priority.LATE) :]:
-            own_rate = pace.prefill_rows_per_s * min(1, want.weight / queued)
-            need = rate_for(late, [each.deadline for each in late]) / own_rate
-            door = devices.doors.get(name)
-            need = 1 if door and door.clears else need
-            is_waiting = not all(each.has_begun for each in late)
-            queue.late_share = min(need, LATE_SHARES[is_waiting]) * (need >= LATE_SHARES[0])
-            queue.late_share = max(queue.late_share, SHUT_SHARE * bool(door and door.is_shut))
             begun = [each for each in late if each.has_begun and not each.is_barred]
             # Streams give way only for the longest silence, since slowing them makes all miss.
             dues = [max(s.deadline, s.silent_since + unserved_s + silence_s) for s in begun]
-            need = rate_for(begun, dues) / top_speed
+            need = _rate_for(waiting, begun, dues, now) / top_speed
             still = (each for each in begun if each.read_at + unserved_s < now - NEGLECTED_S)
             queue.neglected = min(still, key=lambda each: each.read_at, default=None)
             want.urgent = max(want.urgent, min(need, LATE_SHARES[0]))
 
 
+def _share_line(devices: Devices, pace: Pace, now: float) -> None:
+    """Set what the common line gets, and how much of that its late prompts do."""
+    waiting, line, door = devices.waiting, devices.waiting.line, devices.door
+    following = [queue for queue in waiting.queues.values() if not queue.leads]
+    waiting.line_weight = max((queue.weight for queue in following), default=waiting.line_weight)
+    neglected = filter(None, (queue.neglected for queue in following))
+    line.neglected = min(neglected, key=lambda each: each.read_at, default=None)
+    waiting.late_share = 0
+    if late := line.sessions[line.index(Priority.LATE) :]:
+        rate = waiting.line_rows_per_s(pace.prefill_rows_per_s, now)
+        need = _rate_for(waiting, late, [each.deadline for each in late], now) / rate
+        is_waiting = not all(each.has_begun for each in late)
+        share = min(need, LATE_SHARES[is_waiting]) * (need >= LATE_SHARES[0])
+        waiting.late_share = max(share, SHUT_SHARE * bool(door and door.is_shut))
+
+
+def _rate_for(waiting: Waiting, sessions: list[Session], dues: list[float], now: float) -> float:
+    """The least rate at which each of these ends by its time."""
+    rows = rate = 0.0
+    for due, own in sorted(zip(dues, map(waiting.rows_for, sessions), strict=True)):
+        rows += own
+        rate = max(rate, rows / max(due - now, 1e-3))
+    return rate
+
+
 def _fill(wants: list[_Want]) -> None:
+    """Set each tenant's speed."""
+    urgent = largest = 0.0
+    for want, given in _divided(1, wants, lambda each: each.asked):
+        first = min(want.prefill, want.urgent, REPLAY_SHARE * given)
+        if want.decode and given < want.asked:
+            want.speed = min(1, min(given - first, MOST_DECODE * given) / want.decode)
+        urgent, largest = urgent + first, max(largest, min(given, want.prefill))
+    # Against prefill, all streams together give way only as far as to one tenant's.
+    kept, streaming = MOST_DECODE * (1 - largest) - urgent, [w for w in wants if w.decode]
+    for want, given in _divided(kept, streaming, lambda each: min(each.decode, SURE_DECODE)):
+        want.speed = max(want.speed, given / want.decode)
+
+
+def _divided(
+    left: float, wants: list[_Want], asked: Callable[[_Want], float]
+) -> Iterator[tuple[_Want, float]]:
     """The most modest go first, and what one does not use goes to the others."""
-
-    def asked(want: _Want) -> float:
-        return want.decode / MOST_DECODE + want.prefill
-
-    left, weights = 1.0, sum(want.weight for want in wants)
+    weights = sum(want.weight for want in wants)
     for want in sorted(wants, key=lambda each: asked(each) / each.weight):
         given = min(asked(want), left * want.weight / max(weights, want.weight))
         left, weights = left - given, weights - want.weight
-        first = min(want.prefill, want.urgent, REPLAY_SHARE * given)
-        if want.decode and given < asked(want):
-            want.speed = min(1, min(given - first, MOST_DECODE * given) / want.decode)
+        yield want, given
 
 
 def seats(tenants: Tenants, streams: int) -> float:
@@ -169,10 +200,12 @@ def owed_rows_per_s(devices: Devices, tenants: Tenants, tenant: Tenant, pace: Pa
     """
     if tenants.is_alone(tenant, tenants.on_devices):
         return 0
+    share = tenants.share_of(tenant, tenants.on_devices)
+    if pace.load.most <= MOST_DECODE * (1 - share):
+        return 0  # Streams keep that much.
     own = sum(each.decode_rows for head in devices.heads if (each := head.get(tenant.name)))
     taken = pace.load.most * own / max(1, sum(head.decode_rows for head in devices.heads))
-    share = tenants.share_of(tenant, tenants.on_devices) - taken
-    return SURE_SPEED * pace.most_rows_per_s * max(0, share)
+    return SURE_SPEED * pace.most_rows_per_s * max(0, share - taken)
 
 
 def transit_s(devices: Devices, tenants: Tenants, tenant: Tenant, pace: Pace) -> float:
