@@ -9,7 +9,7 @@ from ringserve.backends.folder import WEIGHTS
 from ringserve.loader.rollout import copies
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.values import PlanError
-from ringserve.protocol.weights import Route, Share
+from ringserve.protocol.weights import Share
 from ringserve.weights.choices import Choices, Miss, Search, Supplier
 from ringserve.weights.pinning import read_plan
 from tests.backends.models import tiny_model
@@ -78,17 +78,6 @@ def test_a_swap_s_new_ring_takes_its_standby_from_a_long_drain():
     begin(world, plan("b", {"east": "h2"}, "h1", strategy="swap"))
     lose(world, "h2", 60)
     assert "b" in world["h1"].running().values()
-
-
-@known("hosts wait for the one ahead of them for as long as it gets any bytes")
-def test_a_host_turns_to_the_source_if_the_standby_ahead_of_it_is_very_slow():
-    pin, spare = pin_of("a"), Supplier("host", "spare")
-    first, *_, last = pin.inventory.pieces
-    routes = dict.fromkeys(range(pin.layers), Route(1, ("spare",)))
-    choices = Choices(Share(1, "https://bucket/a", pin, frozenset(range(pin.layers)), routes))
-    for second in range(3600):
-        choices.fed(first, spare, second)
-    assert choices.next_supplier(Search(last), 3600) != spare
 
 
 @known("of the loaders, nodes ask only the leader for weights")

@@ -9,6 +9,7 @@ import ssl
 import subprocess
 import sys
 import threading
+import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -28,6 +29,7 @@ from ringserve.weights.remote import Source
 from tests.faults.scenario import http_status
 
 ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-0123456789"
+TRICKLE_BYTES = 64 << 10
 
 
 def streamed(url, name, offset, size):
@@ -88,6 +90,8 @@ class Web(ThreadingHTTPServer):
         self.sent = 0
         self.breaks_after = None
         """Every answer is broken off after so many bytes."""
+        self.trickles = False
+        """It sends one chunk a second."""
         self.allowance = float("inf")
         """Answers that would take `sent` past this wait until it is raised."""
         self.changed = threading.Condition()
@@ -140,6 +144,10 @@ class _Handler(BaseHTTPRequestHandler):
             file.seek(start)
             data = file.read(end - start) if self.command == "GET" else b""
         self.close_connection |= len(data) > (web.breaks_after or len(data))
+        while web.trickles and len(data) > TRICKLE_BYTES:
+            self.wfile.write(data[:TRICKLE_BYTES])
+            data = data[TRICKLE_BYTES:]
+            time.sleep(1)
         return self.wfile.write(data[: web.breaks_after])
 
     do_HEAD = do_GET

@@ -48,6 +48,26 @@ async def test_a_download_that_is_broken_off_goes_on_where_it_was(tmp_path, web)
 
 
 @in_a_loop
+async def test_no_transfer_through_a_slow_standby_is_waited_out(tmp_path, web):
+    write_model(tmp_path / "www" / "large", 2, 7, layer_mb=20)  # A layer trickles for 5 minutes.
+    model, pin = f"{web.url}/large", pinned(web.folder / "large")
+    with Web(web.folder) as slow:
+        slow.trickles = True
+        far = {"private_url": f"{slow.url}/large"}
+        async with some_hosts(tmp_path) as hosts, asyncio.timeout(60):
+            hosts.tell("s", model, pin, [1], **far)
+            hosts.tell("a", model, pin, [1], ahead="s")
+            stock = hosts.couriers["a"].stock
+            while stock.status[0].total_bytes - stock.status[0].done_bytes >= 20e6:
+                await asyncio.sleep(0.02)
+            hosts.tell("a", model, pin, [1], slow_standbys=1)
+            hosts.tell("s", model, pin, [1], ahead="a", slow_standbys=1, **far)
+            for name in "as":
+                assert not lacks(await hosts.whole(name), pin, [1])
+    assert web.sent < 21e6
+
+
+@in_a_loop
 async def test_only_what_a_host_lacks_is_sent(tmp_path, web):
     own = shutil.copytree(web.folder / "v7", tmp_path / "a" / "v7")
     async with some_hosts(tmp_path) as hosts:

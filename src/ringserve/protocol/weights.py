@@ -60,6 +60,8 @@ class Share(Struct, frozen=True):
     """The loader's public keys, by which to check the grants of others."""
     hosts_only: bool = False
     """The URL's credentials would open all the weights, so this gateway is not told them."""
+    slow_standbys: int = 0
+    """How many have been sent to the end of the chains. Their transfers must not be waited out."""
 
     @property
     def inventory(self) -> Inventory:

@@ -18,7 +18,7 @@ class Arrival:
         """How many rounds of the fetch have failed to get this piece."""
         self.over = False
         self.can_go_on = False
-        """The bytes so far are from the URL, which broke off. It is asked only for the rest."""
+        """The transfer of the bytes so far was broken off. A URL is asked only for the rest."""
         self.news = asyncio.Event()
         self._hash = hashlib.sha256()
 

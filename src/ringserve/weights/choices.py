@@ -80,6 +80,12 @@ class Choices:
     def may_wait(self, piece: Piece, supplier: Supplier) -> bool:
         return supplier.kind == "host" and supplier.name in self._route(piece).ahead
 
+    def has_changed_places(self, piece: Piece, before: Share) -> bool:
+        """Whether a transfer that began under that share must be left, for a slow standby."""
+        ahead = before.routes.get(piece.audience, Route()).ahead
+        is_news = self.share.slow_standbys > before.slow_standbys
+        return is_news and self._route(piece).ahead[:1] != ahead[:1]
+
     def patience_s(self, piece: Piece) -> float:
         """How long to wait for an idle host ahead. It is at most half of the load's time limit."""
         step_s = min(PATIENCE_S, self.share.limit_s / 2 / PATIENT_STEPS)

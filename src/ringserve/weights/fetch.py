@@ -42,6 +42,10 @@ _SUPPLY: Decoder[Supply] = Decoder(Supply)
 log = logging.getLogger(__name__)
 
 
+class _ChangedPlacesError(Exception):
+    """The node has another place in its chain, and its supplier is at no fault."""
+
+
 class Fetch:
     def __init__(self, order: int, share: Share, identity: Identity, depot: Depot) -> None:
         self.choices = Choices(share)
@@ -225,7 +229,12 @@ class Fetch:
             began = clock.now()
             if not (supplier := self.choices.next_supplier(search, began)):
                 return False
-            miss, cause = await self._ask(supplier, arrival)
+            try:
+                miss, cause = await self._ask(supplier, arrival)
+            except _ChangedPlacesError:
+                arrival.can_go_on = True
+                search.misses.clear()
+                continue
             if arrival.is_right:
                 self.choices.supplied(supplier)
                 self._error, self._final = "", False
@@ -281,7 +290,8 @@ class Fetch:
         return Miss.WRONG, f"{supplier} has other bytes than the pinned ones"
 
     async def _download(self, supplier: Supplier, arrival: Arrival) -> None:
-        piece, url = arrival.place.piece, self.choices.share.private_url or supplier.name
+        share = self.choices.share
+        piece, url = arrival.place.piece, share.private_url or supplier.name
         if url not in self._sources:
             self._sources[url] = Source(url)
         rest = piece.offset + arrival.written, piece.size - arrival.written, chunk_bytes(piece.size)
@@ -292,11 +302,17 @@ class Fetch:
                 self._window.received(len(data))
                 self.choices.fed(piece, supplier, clock.now())
                 await self._add(arrival, data)
+                self._check_place(arrival, share)
         except OutageError:
             arrival.can_go_on = arrival.written < piece.size
             raise
         finally:
             self._window.transfers -= 1
+
+    def _check_place(self, arrival: Arrival, before: Share) -> None:
+        piece = arrival.place.piece
+        if arrival.written < piece.size and self.choices.has_changed_places(piece, before):
+            raise _ChangedPlacesError
 
     async def _receive(self, supplier: Supplier, arrival: Arrival) -> Lack | None:
         piece = arrival.place.piece
@@ -313,6 +329,7 @@ class Fetch:
                     if arrival.can_go_on:  # A peer sends the piece from its start.
                         arrival.restart()
                     await arrival.add(partial(pipe.receive, said.size))
+                    self._check_place(arrival, share)
                 elif isinstance(said, Again):
                     arrival.restart()
                 elif waits and not self.choices.may_wait(piece, supplier):

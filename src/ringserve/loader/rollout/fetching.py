@@ -11,8 +11,46 @@ from typing import NamedTuple
 from msgspec import UNSET
 
 from ringserve.loader.fleet import Node
-from ringserve.loader.review import NAMES_SHOWN, Review, listed
+from ringserve.loader.review import NAMES_SHOWN, Review, listed, placement_s
 from ringserve.protocol.control import Fetching, Load
+
+SLOW_BYTES_PER_S = 100e6
+TIMED_S = 15.0
+"""A standby that fetches more slowly than that, over this long, no longer feeds the other hosts."""
+MOST_TIMED = 1 / 3
+"""As a share of the load's time limit, within which the hosts may have to get those bytes again."""
+
+
+class SlowStandbys:
+    """Finds the standbys that fetch slowly. They stay slow until their generation ends.
+
+    Nobody can tell whether the source is slow, or the standby's way to it. But in the first case
+    the ring's hosts can feed the standby at no cost, since they then send it just as slowly.
+    """
+
+    def __init__(self) -> None:
+        self._marks: dict[tuple[int, str], tuple[float, int]] = {}
+        """By generation and standby: when its present timing began, and its bytes then."""
+        self._slow: dict[int, frozenset[str]] = {}
+
+    def by_generation(self, review: Review) -> dict[int, frozenset[str]]:
+        marks, self._marks, before, self._slow = self._marks, {}, self._slow, {}
+        for number, live in review.state.live.items():
+            slow = set(before.get(number, ()))
+            timed_s = min(TIMED_S, MOST_TIMED * placement_s(live.load.plan, live.load.pin))
+            for host in {host for ring in live.rings.values() for host in ring.ring.standby}:
+                node = review.fleet.agents.get(host)
+                if not node or number not in node.fetching or node.has_fetched(number):
+                    continue
+                done, _ = node.fetched[number]
+                at, had = marks.get((number, host), (review.now, done))
+                if review.now >= at + timed_s:
+                    if done - had < SLOW_BYTES_PER_S * (review.now - at):
+                        slow.add(host)
+                    at, had = review.now, done
+                self._marks[number, host] = at, had
+            self._slow[number] = frozenset(slow)
+        return self._slow
 
 
 class Lag(NamedTuple):

@@ -6,11 +6,12 @@
   loader that restarts has lost them.
 - The hosts that need the same pieces form a chain, in which each passes them to the next.
 - Hosts that carry no rows come first. So with a standby, a ring's own hosts send no weights.
+  A standby that fetches slowly goes last instead: see `fetching.SlowStandbys`.
 - A halted loader shares out only the model that `recover --plan` is about to load.
 """
 
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -77,6 +78,7 @@ class _Chains:
         inventory: Inventory,
         needs: dict[str, set[int]],
         signer: Signer,
+        slow: Collection[str] = (),
     ) -> None:
         self._signer, self._digest = signer, inventory.digest()
         self._signers = signer.signers
@@ -91,6 +93,8 @@ class _Chains:
         running = {host for ring in live.rings.values() for host in ring.hosts}
         # A host that a ring is moving to comes last, behind the one whose layers it takes.
         standbys = {host for ring in live.rings.values() for host in ring.ring.standby} - running
+        standbys.difference_update(slow)
+        self._slow_standbys = len(slow)
         self._order = sorted(
             self._layers.keys() & agents.keys(),
             key=lambda host: (host not in standbys, host not in running, host),
@@ -139,6 +143,7 @@ class _Chains:
             self._absent if is_failing else None, placement_s(load.plan, load.pin),
             grant=grant, signers=self._signers,
             hosts_only=has_credentials(self._private_url) and not is_host,
+            slow_standbys=self._slow_standbys,
         )  # fmt: skip
 
     def _route(self, chain: list[int], rank: int) -> Route:
@@ -169,6 +174,7 @@ class Sharing:
         self.own = Shares()
         """What this loader offers, from the folders on its own machine."""
         self._basis: object = None
+        self._slow = fetching.SlowStandbys()
         self._addresses: dict[str, str] = {}
         self._prefetcher = 0
         """The link of the newest `Prefetch`."""
@@ -176,7 +182,8 @@ class Sharing:
     def due(self, review: Review) -> list[tuple[int, object]]:
         state, nodes = review.state, review.fleet.joined()
         heard = [(node.link, node.fetching_news) for node in nodes]
-        basis = state.sequence, heard, dict(review.private_urls), self.signer
+        slow = self._slow.by_generation(review)
+        basis = state.sequence, heard, dict(review.private_urls), self.signer, slow
         if basis == self._basis:
             return []
         self._basis = basis
@@ -189,8 +196,9 @@ class Sharing:
             del review.private_urls[model]
         needs = _needs(state, backs)
         chains = [
-            _Chains(review, live, parts, needs[live.generation], self.signer)
+            _Chains(review, live, parts, needs[number], self.signer, slow.get(number, ()))
             for live in (*copies.shareable(review)[0], *state.live.values())
+            for number in [live.generation]
             if (parts := live.load.pin.inventory) is not UNSET
         ]
         return self._news(review, chains, keep, has_moved=has_moved)
