@@ -58,6 +58,28 @@ def test_a_burst_of_turns_uses_the_room_up_before_the_next_report():
     assert generations == [2] * 10 + [1] * 20
 
 
+@pytest.mark.parametrize(("tokens", "generations"), [(290, [1, 1]), (320, [2, 1]), (400, [2, 2])])
+def test_a_turn_prolongs_a_drain_only_by_what_its_history_would_cost(tokens, generations):
+    rig, sizes = placing(load(2, a=PLACING, drain_s=None)), (1000, 7000)
+    for words in sizes:
+        turn(rig, words)
+    rig.report(1, "a", running=1, tokens_left=300)
+    rig.report(2, "a", **BUSY)
+    rig.assign(load(1, a=DRAINING, drain_s=None), load(2, a=SERVING, drain_s=None))
+    assert [goes_to(rig, words, max_tokens=tokens) for words in sizes] == generations
+
+
+@pytest.mark.parametrize(("rings", "generation"), [("a", 1), ("ab", 2)])
+def test_a_lone_busy_ring_gives_its_conversations_all_the_time_there_is(rings, generation):
+    rig = Rig(load(1, a=SERVING))
+    turn(rig, 1000)
+    rig.report(1, "a", running=1, tokens_left=300)
+    rig.assign(load(1, a=DRAINING), load(2, **dict.fromkeys(rings, SERVING)))
+    for name in rings:
+        rig.report(2, name, capacity_used=0.9, **BUSY)
+    assert goes_to(rig, 1000, max_tokens=400) == generation
+
+
 def test_while_memory_is_short_no_turn_prolongs_the_drain_and_none_waits_for_it():
     rig = placing()
     for words in 3000, 3001, 3002:
@@ -77,7 +99,7 @@ def test_while_memory_is_short_a_long_history_still_moves_only_when_there_is_tim
     rig.report(2, "a", free_cache_rows=40_000, rows_per_s=1000, spare_rows_per_s=1000)
     rig.assign(load(1, a=DRAINING, drain_s=None), load(2, a=SERVING, drain_s=None))
     rig.report(2, "a", free_cache_rows=40_000, rows_per_s=1000, **BUSY)
-    assert goes_to(rig, 3000, max_tokens=400) == 1
+    assert goes_to(rig, 3000, max_tokens=150) == 1
 
 
 @pytest.mark.parametrize(("wait_s", "drain_s", "generation"), [(0, 50, 1), (7, 50, 2), (7, 90, 1)])

@@ -545,5 +545,5 @@ def test_no_later_turn_prolongs_a_drain_while_a_further_load_waits():
         rig.report(1, "a", lap_s=0.18, running=50, tokens_left=100)
         rig.report(2, "a", spare_rows_per_s=0)
         assert route(rig, "w" + LONG, "answer", "more", max_tokens=20).generation == 1
-        stays = route(rig, "w" + LONG, "answer", "more", max_tokens=200).generation == 1
+        stays = route(rig, "w" + LONG, "answer", "more", max_tokens=100).generation == 1
         assert stays == (not third)

@@ -130,6 +130,17 @@ def test_a_drain_that_still_takes_turns_is_expected_to_last_as_long_as_it_may(st
     assert progress(world).left_s == pytest.approx(15, abs=3)
 
 
+def test_a_drain_whose_turns_end_before_its_longest_answer_counts_down_to_that():
+    world = Draining()
+    world.load(plan("a", PAIR))
+    world["g1"].busy, world.ends_at = True, world.now + 100
+    world.save(plan("b", PAIR))
+    for turns in range(40):
+        world.finished = turns
+        world.run(1)
+    assert progress(world).left_s == pytest.approx(60, abs=3)
+
+
 def test_the_cache_that_a_ring_has_lent_is_that_of_its_tightest_device():
     world = loaded("a", PAIR)
     assert "lent" not in text(world)

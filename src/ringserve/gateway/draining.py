@@ -8,11 +8,12 @@ resends of its own answers, if they will end by a deadline:
 - It is the end of the ring's longest running answer while a further load waits to start.
 - It is that too while the new ring needs the old one's memory, as in a swap or with both caches
   nearly full. A long history is exempt, since it needs as much memory on either ring.
+- Except on a lone, busy ring, a turn adds no more steps than its history would cost to read.
 
 An answer's length is estimated from its `max_tokens` and the `lengths` of recent answers. A longer
 history may take a greater risk of passing the deadline, so conversations leave by degrees.
 Weights that were rolled back take no new request at all.
-`journal/decisions/moving-conversations.md` has the measurements.
+`moving-conversations.md` and `the-reload-s-tail.md` in `journal/decisions` have the measurements.
 """
 
 import math
@@ -37,6 +38,10 @@ TIME_RESERVE = 0.5
 CACHE_RESERVE = 0.2
 """The shares of a ring's time for prompts, and of its cache, that moves leave for bursts. With
 less of the time held back, moves made other prompts late."""
+STEP_SHARE = 0.1
+"""A second generation's decode steps take about this share of a busy ring's time for prompts."""
+BUSY = 0.8
+"""On a lone ring that uses more of its capacity, moves to shorten a drain made prompts late."""
 
 
 class Drains:
@@ -55,6 +60,8 @@ class Drains:
         is_cheap = _is_cheap(new, home.rows)
         is_in_the_way = any(not (each.begun or each.is_canary) for each in self._newer(old))
         if (is_in_the_way or (is_short and is_cheap)) and not self.fits_in_drain(now, request, old):
+            return False
+        if _prolongs_in_vain(request, home.rows, old, new):
             return False
         return not _has_room(home.rows, old, new)
 
@@ -96,10 +103,8 @@ class Drains:
     def _ends_in_time(self, now: float, request: Request, rows: int, ring: RingView) -> bool:
         """`drain_s` would cut the answer, so that is judged by the worst case."""
         limits = ring.generation.limits
-        ask = request.arrival.ask
-        tokens = ask.max_tokens or math.inf
-        observed = ring.generation.answer_lengths.bound(min(rows * RISK_A_ROW, MOST_RISK))
-        likely = min(tokens, max(observed, _least_tokens(ask)))
+        tokens = request.arrival.ask.max_tokens or math.inf
+        likely = _likely_tokens(request, rows, ring)
         likely_s = min(likely * max(ring.report.lap_s, limits.token_gap_s), LONG_ANSWER_S)
         # The ring may have filled its queue by the time that the turn arrives. Behind a queue that
         # is long already, the turn would be late, and would let others pass.
@@ -151,6 +156,22 @@ def _lingers(now: float, ring: RingView, for_s: float = 0) -> bool:
     """Whether the ring is open, and at least `for_s` of its `DRAIN_S` remain."""
     drained_s = max(now - ring.draining_since, ring.report.drained_s)
     return not ring.closed and drained_s + for_s < DRAIN_S
+
+
+def _likely_tokens(request: Request, rows: int, ring: RingView) -> float:
+    """The length that its answer passes only with the risk that so long a history may take."""
+    ask = request.arrival.ask
+    observed = ring.generation.answer_lengths.bound(min(rows * RISK_A_ROW, MOST_RISK))
+    return min(ask.max_tokens or math.inf, max(observed, _least_tokens(ask)))
+
+
+def _prolongs_in_vain(request: Request, rows: int, old: RingView, new: RingView) -> bool:
+    """Whether the steps that its answer would add to the drain cost more than its history does."""
+    if len(new.generation.ring_names) == 1 and new.report.capacity_used > BUSY:
+        return False
+    tokens = _likely_tokens(request, rows, old) + _tokens_until_start(old)
+    worth_steps = new.seconds_for(rows) / (STEP_SHARE * new.generation.limits.token_gap_s)
+    return 0 < old.report.tokens_left < tokens - worth_steps < math.inf
 
 
 def _least_tokens(ask: Ask) -> int:

@@ -28,6 +28,8 @@ SETTLING_S = 3.0
 """Requests that were on their way as a drain began have arrived by then."""
 LAST_TURN_S = 10.0
 """A draining ring that has begun no answer for so long is taken to get no more."""
+GROWN_S = 15.0
+"""Turns prolong a drain if its expected length has grown by so much."""
 NEARLY_DONE = 0.95
 """The clock alone takes no bar further than this."""
 
@@ -174,7 +176,7 @@ def _answers_left_s(checks: LoadChecks, going: list[LiveRing]) -> float | None:
 def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Estimate:
     """A drain lasts as long as its longest answer, unless the plan cuts it short.
 
-    Beside its successor, a ring that still gets later turns may get them until `DRAIN_S`.
+    Beside its successor, a ring that later turns still prolong may get them until `DRAIN_S`.
     """
     review = checks.review
     reports = [(ring, report) for ring in rings if (report := review.fleet.report(ring))]
@@ -188,7 +190,9 @@ def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Esti
         drained_s, needed_s = drains.drained_s(review, ring), report.tokens_left * report.lap_s
         begun = report.finished + report.running + report.waiting + report.flex_sessions
         quiet_s = _noted(checks).stalled_s(("turns", ring.id), (begun,))
-        if quiet_s < min(LAST_TURN_S, spent_s - SETTLING_S) and not is_pressed:
+        length_s = drained_s + needed_s
+        has_grown = length_s > _noted(checks).first(("length", ring.id), length_s) + GROWN_S
+        if has_grown and quiet_s < min(LAST_TURN_S, spent_s - SETTLING_S) and not is_pressed:
             needed_s = max(needed_s, DRAIN_S - drained_s)
         left_s = max(left_s, min(needed_s, drains.limit_s(review.state, ring) - drained_s))
     if 0 < left_s <= LONGEST_FORECAST_S:
