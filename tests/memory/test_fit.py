@@ -7,7 +7,6 @@ from ringserve.backends.interface import Sizes
 from ringserve.proof.plans import ring
 from ringserve.protocol import operator
 from ringserve.protocol.plan.schema import Limits
-from tests.known.marks import given, known
 from tests.loader.world import PIN, World, plan, why
 
 EAST = {"east": "h1 h2"}
@@ -64,17 +63,42 @@ def test_a_rollback_is_a_third_generation_only_if_its_weights_take_no_cache(to, 
     assert generations(world) == {4}
 
 
-@known("it waits for the earlier drain, and the rejected weights serve meanwhile")
 def test_a_rollback_that_does_not_fit_beside_a_drain_stops_the_rejected_weights():
     world = World()
     save(world, "a", 73)
     save(world, "b", 73)
     world["g1"].busy = True
     save(world, "c", 73)
-    given(generations(world) == {2, 3})
+    assert generations(world) == {2, 3}
     world.roll_back(1)
     world.run(10)
     assert 3 not in {generation for generation, _ in world.routes()}
+
+
+class WithAnswers(World):
+    tokens_left = None
+
+    def _stages_and_reports(self, node):
+        stages, reports = super()._stages_and_reports(node)
+        left = self.tokens_left or {}
+        return stages, tuple(
+            replace(r, tokens_left=left.get(r.ring.generation, 0)) for r in reports
+        )
+
+
+@pytest.mark.parametrize(("earlier", "serving"), [(100, {3}), (9000, set())])
+def test_such_a_rollback_waits_for_that_drain_only_if_a_swap_would_take_longer(earlier, serving):
+    world = WithAnswers()
+    save(world, "a", 73)
+    save(world, "b", 73)
+    world["g1"].busy, world.tokens_left = True, {2: earlier, 3: 800}
+    save(world, "c", 73)
+    world.roll_back(1)
+    world.run(10)
+    assert {generation for generation, _ in world.routes()} == serving
+    world["g1"].busy = False
+    world.run(20)
+    assert generations(world) == {4}
 
 
 def test_check_says_what_a_reload_borrows_and_carries_or_why_the_plan_cannot_fit(cluster):

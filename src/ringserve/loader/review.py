@@ -165,6 +165,7 @@ class Review:
             cramped=is_placing and any(stage and stage.awaits_room for stage in fleet.stages(ring)),
             moving=ring.is_being_moved,
             placed=self.placed(ring),
+            tokens_left=report.tokens_left if (report := fleet.report(ring)) else 0,
         )  # fmt: skip
 
     def missed_hosts(self, ring: LiveRing) -> dict[str, str]:

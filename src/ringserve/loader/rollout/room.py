@@ -39,6 +39,8 @@ class Seen:
     moving: bool = False
     """An operator's move of its stages has yet to end."""
     placed: Placed | None = field(default=None, compare=False)
+    tokens_left: int = field(default=0, compare=False)
+    """Of its longest answer."""
 
     @property
     def generation(self) -> int:
@@ -114,7 +116,18 @@ class Room:
             # A drain would make room in the end, but a ring that cannot answer need not be kept.
             if not self._fits(ring, {host}, self._on(host)):
                 going |= {each.id: each for each in unwanted if each.broken}
+                going |= {each.id: each for each in unwanted if self._gives_way(each, ring, host)}
         return list(going.values())
+
+    def _gives_way(self, rejected: Seen, ring: Seen, host: str) -> bool:
+        """A rollback waits for an earlier drain only if that will end before a swap's would."""
+        draining = (each for each in self._on(host) if each.state == RingState.DRAINING)
+        tokens_left = min((each.tokens_left for each in draining), default=-1)
+        return self._is_rollback(ring) and rejected.tokens_left <= tokens_left
+
+    def _is_rollback(self, ring: Seen) -> bool:
+        """Whether it is of a rollback that has yet to serve."""
+        return self._intent.rollback == ring.generation > self._intent.floor
 
     def _worth(self, rings: list[Seen], generation: int) -> tuple[bool, bool, int]:
         answers = any(ring.answers and ring.generation == generation for ring in rings)
@@ -137,7 +150,7 @@ class Room:
         if intent.newest is None or intent.newest.swaps:
             return 1
         # A rollback cannot wait for a drain to end, so it may be the third.
-        return 3 if intent.rollback == ring.generation > intent.floor else 2
+        return 3 if self._is_rollback(ring) else 2
 
 
 def _has_bytes(ring: Seen, hosts: set[str], others: Collection[Seen]) -> bool:
