@@ -4,7 +4,8 @@
 
 It is `bench.light_cell` with a loader that waits for every trial, and retires each old ring when
 its head says so. A case is `once`, `twice` (a second load as soon as the first has ended), `eager`
-(a second load as soon as the first serves) or `steady`, and any `module.NAME=VALUE`.
+(a second load as soon as the first serves) or `steady`, and any `module.NAME=VALUE`. In `spell`, a
+sound ring loses 55% of its time for two minutes of the drain.
 """
 
 import argparse
@@ -103,12 +104,16 @@ class Reloading(Cell):
             self.review()
 
     def starve(self, ring, usual, random, in_spell=False):
-        share = max(usual, random.uniform(*SPELL_STOLEN) * in_spell)
+        self.steal(ring, max(usual, random.uniform(*SPELL_STOLEN) * in_spell))
+        for_s = random.uniform(*SPELL_S) if in_spell else random.expovariate(1 / BETWEEN_SPELLS_S)
+        self.at(self.now + for_s, self.starve, ring, usual, random, not in_spell)
+
+    def steal(self, ring, share, for_s=0):
+        if for_s:
+            self.at(self.now + for_s, setattr, ring, "shape", ring.shape)
         stop_ms = STOP_MS * 12 / self.args.stages
         rate = -math.log(1 - share) / (stop_ms / 1000)
         ring.shape = dataclasses.replace(ring.shape, pause_ms=stop_ms, pauses_per_s=rate)
-        for_s = random.uniform(*SPELL_S) if in_spell else random.expovariate(1 / BETWEEN_SPELLS_S)
-        self.at(self.now + for_s, self.starve, ring, usual, random, not in_spell)
 
 
 def miss(request):
@@ -141,9 +146,11 @@ def play(case):
         module = importlib.import_module(f"ringserve.{module}")
         setattr(module, constant, type(getattr(module, constant))(float(value)))
     cell.times, began, lines = {}, cell.now, []
+    if name == "spell":
+        cell.at(began + 30, cell.steal, cell.rings[2], 0.55, 120)
     if name == "steady":
         cell.run(began + 200)
-    for number in {"once": [2], "steady": []}.get(name, [2, 3]):
+    for number in {"once": [2], "spell": [2], "steady": []}.get(name, [2, 3]):
         cell.load()
         times = cell.times[number]
         if name == "eager" and number == 2:
