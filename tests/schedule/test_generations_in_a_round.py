@@ -1,6 +1,7 @@
 """Two generations' microbatches go round together."""
 
 import statistics
+from functools import partial
 
 from tests.schedule.model_ring import ModelRing, Shape, offer
 
@@ -29,3 +30,19 @@ def test_a_prompt_that_once_lacked_room_is_not_passed_for_ever_by_another_genera
     ring.run(5)
     assert ring.report(1).waiting
     assert sum(each.count == 3 for each in trials) == len(trials)
+
+
+def test_a_prompt_that_may_not_start_wins_its_generation_no_turn():
+    """A tenant that is slowed down has the oldest prompt, and others keep that generation busy."""
+    ring = ModelRing(Shape(wire_us=13.7, check_order=False))
+    ring.load(2)
+    for _ in range(900):
+        ring.ask(4, 400, tenant="large")
+    for number in range(4):
+        ring.after(2, partial(offer, ring, 7, 9, 500, 1, tenant=f"small {number}"))
+    ring.after(2, partial(offer, ring, 4, 9, 100, 1, tenant="large"))
+    ring.run(5)
+    assert any(each.is_barred for each in ring.head(1).work.queues.waiting)
+    new = offer(ring, 2, 2, 100, 1, generation=2, tenant="new")
+    ring.run(6)
+    assert all(each.first < each.arrived + 3 for each in new)

@@ -13,14 +13,14 @@ between. Every stage pauses prefill for decode, so none needs a forecast. The or
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from ringserve.head import flex
 from ringserve.head.core import Head
 from ringserve.head.devices import Devices
 from ringserve.head.epoch import Epoch, NewBatch, Step
 from ringserve.head.schedule.budget import MAX_STEP_ROWS
-from ringserve.head.session import Priority
+from ringserve.head.session import Priority, Session
 from ringserve.head.suspects import MOST_PARTS
 from ringserve.head.tables import rows_of
 from ringserve.head.work import CATCH_UP_ROWS
@@ -136,17 +136,21 @@ class Scheduler:
         return []
 
     def _in_turn(self, epochs: list[Epoch], now: float) -> list[tuple[Epoch, Priority]]:
-        """A step is of one generation, so it is of the one whose session is first in the queue.
+        """A step is of one generation, so it is of the one with the first session that can start.
 
         Its late prompts fill the step only if no other generation's prompt is next.
         """
         waiting = self._devices.waiting
         stale = [epoch.ring for epoch in epochs if now > epoch.asked_at + NO_ROOM_S]
-        firsts = epochs[1:] and waiting.first(lambda s: not s.lacks_room or s.request.ring in stale)
+
+        def first(suits: Callable[[Session], bool]) -> Session | None:
+            return waiting.first(lambda each: not each.is_barred and suits(each))
+
+        firsts = epochs[1:] and first(lambda s: not s.lacks_room or s.request.ring in stale)
         if not firsts:
             return [(epoch, Priority.FLEX) for epoch in epochs]
         ring = firsts.request.ring
-        others = waiting.first(lambda each: each.request.ring != ring and not each.lacks_room)
+        others = first(lambda each: each.request.ring != ring and not each.lacks_room)
         last = max(firsts.priority, others.priority) if others else Priority.FLEX
         ordered = sorted(epochs, key=lambda epoch: epoch.ring != ring)
         return [(ordered[0], last), *((epoch, Priority.FLEX) for epoch in ordered)]
