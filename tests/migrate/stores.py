@@ -10,7 +10,16 @@ from ringserve.log.store import leading
 from ringserve.migrate.store import Upgrade
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
+from ringserve.system.worker import Worker
 from tests.log.stores import running
+
+
+class Joined(Worker):
+    """After a failed conversion, the real one unlocks the old store a moment later."""
+
+    def close(self):
+        super().close()
+        self.join()
 
 
 @asynccontextmanager
@@ -36,4 +45,5 @@ def converted(root, location, now):
                 for stream in STREAMS[1:]
             }
 
-    return asyncio.run(main())
+    with patch("ringserve.migrate.store.Worker", Joined):
+        return asyncio.run(main())
