@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from ringserve.backends.answer import Options
 from ringserve.backends.interface import DamagedError
@@ -26,6 +26,7 @@ from ringserve.host.stage.work import StepError
 from ringserve.proof.simulator.flags import Flags
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import Batch, Lane
+from ringserve.rows import SAMPLE
 from tests.agent import pausing
 from tests.agent.pausing import PROMPT_BLOCKS, Stage
 from tests.safeguards import rig
@@ -134,6 +135,44 @@ def test_a_background_step_is_handed_back_before_blocks_are_arranged(model):
     assert stage.said[0].paused and stage.flags == [1]
 
 
+@pytest.fixture
+def ahead(tmp_path):
+    """After a layer it is given the next background step, which continues the same prompt."""
+    write_model(tmp_path, 4, seed=1)
+    stage = Stage(tmp_path, "stand-in")
+    more = sequence_table(np.arange(301) % 200, Options(1), PROMPT_BLOCKS)[300:]
+    more["session"], more["flags"] = 1, SAMPLE
+    step = stage.decode_step(0, more, flag=5, stop=6, follows=1)
+    stage.following = replace(stage.prefill, **step)
+
+    def order():
+        stage.after_layer = lambda: None
+        stage.orders.append(stage.following)
+
+    stage.stops, stage.after_layer = False, order
+    return stage
+
+
+def test_a_background_step_is_announced_once_and_the_next_waits_for_its_end(ahead):
+    ahead.run(stop=2, notice_s=1e-9)
+    announced, first, second = ahead.said
+    assert announced == NearlyDone(1, is_background=True)
+    assert first.tokens[1] and second.tokens[0]
+    assert (ahead.recorded, ahead.flags) == ([*range(301)], [1, 5])
+
+
+@pytest.mark.parametrize("is_late", [False, True], ids=["in hand", "on its way"])
+def test_the_next_background_step_never_overtakes_one_that_was_handed_back(ahead, is_late):
+    ahead.stop_at = lambda flag: 0 if flag == 2 and ahead.layers_run else math.inf
+    if is_late:
+        ahead.after_layer = lambda: None
+    ahead.run(stop=2)
+    if is_late:
+        ahead.run(**asdict(ahead.following))
+    assert ahead.said == [Done(0, [], paused=True, is_background=True), NotStarted(True)]
+    assert (ahead.recorded, ahead.flags) == ([], [1, 5])
+
+
 def test_a_stage_that_holds_its_output_gives_up_the_device_and_the_steps_behind(model):
     def lapse(table):
         stage.lease = 0
@@ -220,7 +259,7 @@ def test_a_background_step_stays_with_its_stage_through_that_stages_decode_steps
     for number in (1, 2):
         decode = agent.arrive(number)
         [step] = agent.take(do.RunStep)
-        assert (step.buffers, step.stops, step.is_passed_on) == ([decode], None, True)
+        assert (step.buffers, step.stops, step.is_passed_on) == ([decode], (), True)
         agent.say(NearlyDone(number))
         assert agent.sent[-1] is decode
         agent.finish()
@@ -238,17 +277,47 @@ def test_a_step_that_was_handed_back_goes_before_any_later_prefill(agent, answer
         assert (step.buffers, step.resumes) == ([agent.prefill], answer is PAUSED)
 
 
-def test_another_generations_decode_step_waits_for_the_background_step_to_leave(agent):
+def hand_out_ahead(agent):
+    later = [agent.arrive(number, lane=Lane.PREFILL) for number in (1, 2)]
+    agent.say(NearlyDone(1, is_background=True))
+    [step] = agent.take(do.RunStep)
+    assert (step.buffers, step.follows) == (later[:1], agent.stage.background[0].background)
+    return later
+
+
+def test_the_next_prefill_step_is_handed_out_once_the_last_is_nearly_done(agent):
+    later = hand_out_ahead(agent)
+    agent.say(FINISHED)
+    assert agent.sent[-1] is agent.prefill and not agent.take(do.RunStep)
+    agent.say(FINISHED)
+    assert agent.sent[-1] is later[0]
+
+
+def test_two_steps_that_were_handed_back_keep_their_order(agent):
+    later = hand_out_ahead(agent)
+    agent.say(PAUSED)
+    assert not agent.take(do.RunStep)
+    for said, buffer in (NotStarted(True), agent.prefill), (FINISHED, later[0]):
+        agent.say(said)
+        [step] = agent.take(do.RunStep)
+        assert (step.buffers, step.follows) == ([buffer], None)
+
+
+@pytest.mark.parametrize("runs_ahead", [False, True])
+def test_another_generations_decode_step_waits_for_the_background_step_to_leave(agent, runs_ahead):
+    if runs_ahead:
+        hand_out_ahead(agent)
     newer = RingId(8, 99, "east")
     agent.assign(RING, newer, sequence=2)
     agent.call("stage_said", newer, 1, Ready())
     agent.core._pipeline(newer).member.lease.until = math.inf
-    flags, background = Flags(), agent.stage.background.background
-    background.stop, background.left = flags.new(), flags.new()
+    flags, backgrounds = Flags(), [step.background for step in agent.stage.background]
+    for background in backgrounds:
+        background.stop, background.left = flags.new(), flags.new()
     agent.arrive(0, ring=newer, probe=True)
     [step] = agent.take(do.RunStep)
-    assert step.for_stage(flags, 0).after == [background.left]
-    assert flags.peek(background.stop) is Outcome.SET
+    assert step.for_stage(flags, 0).after == [each.left for each in backgrounds]
+    assert [flags.peek(each.stop) for each in backgrounds] == [Outcome.SET] * (1 + runs_ahead)
 
 
 @pytest.mark.parametrize("lost_first", [False, True])

@@ -135,6 +135,8 @@ class Turn:
     """When its stage and its device are next free."""
     ran_at: float
     has_run: bool = False
+    is_announced: bool = False
+    following: "Turn | None" = None
     forecast: int = 0
     """Counts the forecasts of its end."""
 
@@ -147,7 +149,7 @@ class ModelRing:
         self.shape, self.now, self.rng = shape, 0.0, random.Random(seed)
         self.slowdown = [1.0] * len(shape.layers)
         self.stalls = {}
-        """Seconds by which a stage's next step is held up."""
+        """By stage, or by stage and lane: seconds by which the next step is held up."""
         self.requests, self.loads, self.rows_run = {}, {}, 0
         self.steps = Counter()
         """How many steps each lane has had at the last stage."""
@@ -156,7 +158,7 @@ class ModelRing:
         self._stage_free, self._heard, self._opens = defaultdict(float), defaultdict(float), {0: 0}
         self._prefill, self._prefill_ends = defaultdict(deque), {}
         self._pauses, self._paused = {}, {}
-        self._turns, self._unfinished = {}, {}
+        self._turns, self._unfinished, self._finished = {}, {}, {}
         self._spans = {}
         self._spilled = defaultdict(lambda: np.zeros(shape.limits.tier_blocks, bool))
         ends = list(itertools.accumulate(shape.layers))
@@ -391,6 +393,7 @@ class ModelRing:
             tokens.append([(0, self.piece, False)] * samples)
         seconds = shape.layers[index] * layer_s * self.slowdown[index] + self._jitter_s() / 2
         seconds += sampling_s + self.stalls.pop(index, 0)
+        seconds += self.stalls.pop((index, batches[0].lane), 0)
         return Done(0, tokens, sampling_s=sampling_s), seconds
 
     def _count(self, order):
@@ -416,14 +419,16 @@ class ModelRing:
             layers_s = [seconds / shape.layers[order.index]] * shape.layers[order.index]
         seen_at = self._awake(host, self.now + self._wake_s())
         if order.background:
-            free[stage] = max(free[stage], seen_at)
-            turn = self._turns[host, *stage] = Turn(host, order, done, layers_s, free, free[stage])
-            self._forecast_end(turn)
+            turn = Turn(host, order, done, layers_s, free, seen_at)
+            if before := self._turns.get((host, *stage)):
+                before.following = turn
+            else:
+                self._begin(turn)
             return
         due_at = order.rows_due_at and order.rows_due_at - self._skew[host]
         waits = [self._opens[flag] for flag in order.after]
         for other in list(self._turns.values()) if order.stops else ():
-            if other.order.background is order.stops:
+            if any(other.order.background is each for each in order.stops):
                 self._hand_back(other, self.now, due_at)
         if order.stops:
             waits.append(free[order.index])
@@ -441,7 +446,16 @@ class ModelRing:
             self._call_at(at, stage, host, "stage_said", *stage, NearlyDone(self._flag(end)))
         done = msgspec.structs.replace(done, seconds=done.seconds + end - start)
         self._call_at(end + self._wake_s(), stage, host, "stage_said", *stage, done)
-        if turn and turn.layers_s:
+        if turn := self._turns.get((host, *stage)):
+            self._forecast_end(turn)
+
+    def _begin(self, turn):
+        stage, follows = (turn.order.ring, turn.order.index), turn.order.follows
+        self._turns[turn.host, *stage] = turn
+        turn.ran_at = turn.free[stage] = max(turn.free[stage], turn.ran_at)
+        if follows and follows is not self._finished.get(stage):
+            self._hand_back(turn, 0)
+        else:
             self._forecast_end(turn)
 
     def _occupy(self, order, start, end):
@@ -459,13 +473,21 @@ class ModelRing:
             start, layer_s = turn.free[stage], turn.layers_s[0]
             if start >= until and start + (LAYER_SHARE * layer_s if turn.has_run else 1) > due_at:
                 return
+            if self._announces(turn, turn.done.seconds + layer_s) and turn.done.seconds:
+                turn.is_announced = True
+                said = "stage_said", *stage, NearlyDone(0, is_background=True)
+                self._call_at(max(self.now, start) + self._wake_s(), stage, turn.host, *said)
             end = self._awake(turn.host, start + turn.layers_s.pop(0))
             self._occupy(turn.order, start, end)
             turn.free[stage] = turn.free[stage[1]] = turn.ran_at = end
             turn.done = msgspec.structs.replace(turn.done, seconds=turn.done.seconds + end - start)
             turn.has_run = True
         self._count(turn.order)
+        self._finished[stage] = turn.order.background
         self._answer(turn, turn.done)
+
+    def _announces(self, turn, seconds):
+        return 0 < turn.order.notice_s < seconds and not turn.is_announced
 
     def _forecast_end(self, turn):
         def look(forecast):
@@ -476,8 +498,10 @@ class ModelRing:
                     self._forecast_end(turn)
 
         turn.forecast += 1
-        last_begins = turn.free[turn.order.ring, turn.order.index] + sum(turn.layers_s[:-1])
-        self.after(last_begins - self.now, look, turn.forecast)
+        ends = itertools.accumulate(turn.layers_s[:-1])
+        quiet = (end for end in ends if not self._announces(turn, turn.done.seconds + end))
+        heard_of_at = turn.free[turn.order.ring, turn.order.index] + max(quiet, default=0)
+        self.after(max(0, heard_of_at - self.now), look, turn.forecast)
 
     def _hand_back(self, turn, until, due_at=0):
         if turn:
@@ -488,6 +512,8 @@ class ModelRing:
                 key = order.buffers[0].batch.ring, order.index
                 self._unfinished[key] = turn.done, turn.layers_s
             self._answer(turn, Done(0, [], paused=True) if turn.has_run else NotStarted())
+        elif turn:
+            self._hand_back(turn.following, until, due_at)
 
     def _answer(self, turn, answer):
         stage = turn.order.ring, turn.order.index
@@ -495,6 +521,8 @@ class ModelRing:
         at = max(self.now, turn.free[stage]) + self._wake_s()
         answer = msgspec.structs.replace(answer, is_background=True)
         self._call_at(at, stage, turn.host, "stage_said", *stage, answer)
+        if turn.following:
+            self._begin(turn.following)
 
     def _flag(self, set_at):
         self._opens[flag := len(self._opens) + 1] = set_at

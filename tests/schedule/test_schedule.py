@@ -130,7 +130,7 @@ def test_the_schedule_recovers_from_a_stage_that_stalls():
     ring = ModelRing(Shape())
     requests = offer(ring, 28, 20, 400, 30)
     ring.run(5)
-    ring.stalls[7] = 0.6
+    ring.stalls[7, Lane.DECODE] = 0.6
     ring.run(25)
     assert max(request.longest_gap for request in requests) > 0.5
     assert all(request.count == 30 for request in requests)

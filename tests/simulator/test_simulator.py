@@ -79,6 +79,7 @@ MUST_BE_REACHED = [
     "step announced",
     "step resumed",
     "step beside a background step",
+    "background step handed out ahead",
     "answer said later",
     "results recorded by a second host",
     "batch not started at an unset flag",

@@ -466,7 +466,7 @@ class AgentCore:
         if stage.state in KILLED:
             return
         if isinstance(message, says.Done | says.NearlyDone | says.NotStarted):
-            step = stage.all_steps[-1 if getattr(message, "is_background", False) else 0]
+            step = (stage.background if message.is_background else stage.all_steps)[0]
             self._worked |= not step.buffers[0].batch.probe
             step.owner.step_answered(stage, step, message, now)
             if pipeline := self._pipeline(step.buffers[0].batch.ring):

@@ -204,7 +204,7 @@ class HostedRing:
         stage.exited(now)
         self._host.out.append(Log(stage.ring_id, f"a stage ended: {stage.error}", index))
         self._lose_stage(index, "ended", now)
-        if stage.background:
+        while stage.background:
             self.buffers.release(*stage.end_background().buffers)
         while stage.steps:
             step = stage.steps.popleft()

@@ -145,8 +145,10 @@ class RunStep(Struct):
     lead_s: float = 0
     """How long it should take from then."""
     background: BackgroundFlags | None = None
-    stops: BackgroundFlags | None = None
-    """Another generation's background step, which must leave the device first."""
+    follows: BackgroundFlags | None = None
+    """The stage's own background step, if that is still ending."""
+    stops: tuple[BackgroundFlags, ...] = ()
+    """Another generation's background steps, which must leave the device first."""
     resumes: bool = False
     starved_s: float = 0
     rows_due_at: float = 0
@@ -162,9 +164,9 @@ class RunStep(Struct):
         if self.background:
             self.background.stop = stop = flags.new()
             self.background.left = flag
-        if self.stops:
-            self.stops.stop_at(flags, self.rows_due_at)
-            after = [*after, self.stops.left]
+        for other in self.stops:
+            other.stop_at(flags, self.rows_due_at)
+            after = [*after, other.left]
         return Run(
             first.ring,
             first.epoch,
@@ -182,6 +184,7 @@ class RunStep(Struct):
             rows_due_at=self.rows_due_at,
             is_passed_on=self.is_passed_on,
             tells_idle=self.tells_idle,
+            follows=self.follows.left if self.follows else 0,
         )
 
 

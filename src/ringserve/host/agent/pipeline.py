@@ -101,8 +101,9 @@ class Pipeline:
         self._links.drop(self.member.id)
         self.transfers.end_epoch()
         for queue in self.queues.values():
-            if (step := queue.stage.background) and step.owner is self and step.background:
-                self._out.append(StopStep(step.background))
+            for step in queue.stage.background:
+                if step.owner is self and step.background:
+                    self._out.append(StopStep(step.background))
             self._buffers.release(*queue.waiting)
             queue.handed_back, queue.paused = [], []
             for lane in Lane:
@@ -165,7 +166,9 @@ class Pipeline:
     def step_answered(
         self, stage: Supervisor, step: Step, answer: Done | NearlyDone | NotStarted, now: float
     ) -> None:
-        if isinstance(answer, NearlyDone):
+        if isinstance(answer, NearlyDone) and step.background:
+            step.is_ending = True
+        elif isinstance(answer, NearlyDone):
             stage.happen(Event.NEARLY_DONE)
             self._nearly_done(stage, step, answer.flag, now)
         else:

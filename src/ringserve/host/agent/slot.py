@@ -11,7 +11,8 @@ In a ring's first slot, the head's `Scheduler` fills the queues. Every slot then
 1. A probe, or prefill that decode has kept out for several inter-token targets. It does not pause.
 2. The oldest decode step.
 3. The oldest prefill step, as the slot's one background step. Its stage pauses and resumes it for
-   that stage's own decode steps, and hands it back for another generation's.
+   that stage's own decode steps, and hands it back for another generation's. Once it is nearly
+   done, the head makes the next, and the same stage may be given that.
 
 Stages of one slow layer cannot pause. A microbatch that found a prefill step running would trail it
 round the ring, so there no prefill starts while one is due back.
@@ -73,20 +74,23 @@ class DeviceSlot:
                     buffers, queue.handed_back = queue.handed_back, []
                     self._start(queue, buffers, busy, now)
                 return
-        has_prefill = any(step.is_prefill for stage in busy for step in stage.all_steps)
-        if self._scheduler and not any(lane for queue in ready for lane in queue.lanes.values()):
-            may_prefill = not busy or self._is_starved(ready[0], -math.inf, now)
+        running = [step for stage in busy for step in stage.all_steps if step.is_prefill]
+        has_prefill = not all(step.is_ending for step in running)
+        if self._scheduler and not any(queue.lanes[Lane.DECODE] for queue in ready):
+            may_prefill = bool(running) or not busy or self._is_starved(ready[0], -math.inf, now)
             may_prefill &= not (has_prefill or _oldest(ready, Lane.PREFILL))
             self._ask_heads(self._scheduler, ready, may_prefill, now)
         decode = _oldest(ready, Lane.DECODE)
         if not has_prefill and (prefill := _oldest(ready, Lane.PREFILL)):
             queue, first = prefill
             may_pause = not (decode or first.batch.probe) and busy in ([], [queue.stage])
+            may_pause &= not (running and any(each.flag for each in queue.waiting))
             starts_at = now + LEAD_S * bool(busy)
             if may_pause and (until := max(each.awaits_decode_until(starts_at) for each in ready)):
                 may_pause = False
                 self._wake(until + TIMER_ERROR_S, now)
-            if may_pause or first.batch.probe or self._is_starved(queue, first.queued_at, now):
+            is_urgent = first.batch.probe or self._is_starved(queue, first.queued_at, now)
+            if may_pause or (is_urgent and not running):
                 resumes = bool(queue.paused)
                 buffers, queue.paused = queue.paused or queue.take_prefill(), []
                 self._start(queue, buffers, busy, now, may_pause, resumes)
@@ -120,14 +124,16 @@ class DeviceSlot:
         for other in busy:
             if other is not stage:  # A stage keeps its own steps apart by itself.
                 after.update(each.flag for each in other.steps)
-                order.stops = other.background.background if other.background else order.stops
+                order.stops += tuple(s.background for s in other.background if s.background)
         order.after = sorted(after)
         # A short step is not announced or paused, since that would cost more than it saves.
         expected_s = stage.cost.of(size) if stage.cost.row_s else 0
-        if may_pause and expected_s > LEAD_S and not after:
+        if may_pause and (stage.background or (expected_s > LEAD_S and not after)):
+            order.follows = stage.background[-1].background if stage.background else None
+            order.notice_s = max(0, expected_s - LEAD_S)
             order.background = step.background = BackgroundFlags()
             order.starved_s = _starved_s(queue)
-            stage.background = step
+            stage.background.append(step)
         else:
             if expected_s > LEAD_S / 2:
                 order.lead_s = step.lead_s = min(LEAD_S, 0.9 * expected_s)

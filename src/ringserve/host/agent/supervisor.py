@@ -174,6 +174,8 @@ class Step:
     lead_s: float = 0
     """How long before its end it is announced."""
     background: BackgroundFlags | None = None
+    is_ending: bool = False
+    """It is a background step that is nearly done, so the next may be handed out."""
     resumes: bool = False
 
     @property
@@ -201,8 +203,8 @@ class Supervisor:
         self.index = index
         self.state = State.DOWN
         self.steps: deque[Step] = deque()
-        self.background: Step | None = None
-        """A prefill step that it runs between those. It has no part in `LIFE`."""
+        self.background: deque[Step] = deque()
+        """The prefill step that it runs between those, and any next one. `LIFE` ignores them."""
         self.overdue_s = 0.0
         self.cost = LearntCost()
         self._layers_cost = LearntCost()
@@ -248,7 +250,7 @@ class Supervisor:
 
     @property
     def all_steps(self) -> list[Step]:
-        return [*self.steps, self.background] if self.background else [*self.steps]
+        return [*self.steps, *self.background]
 
     def fatal_step(self, failure: Failed) -> Step | None:
         """The step of clients' rows that it was computing, if it has crashed in one."""
@@ -276,10 +278,8 @@ class Supervisor:
             self.overdue_s = 0
 
     def end_background(self) -> Step:
-        assert self.background
-        step, self.background = self.background, None
         self._silent_s = self.overdue_s = 0
-        return step
+        return self.background.popleft()
 
     def assign(self, ring_id: RingId, load: Load, ring: Ring) -> None:
         self.ring_id = ring_id
@@ -504,6 +504,7 @@ class Supervisor:
 
     def check_invariants(self) -> None:
         assert self.state is not State.GONE, "a stage that is gone is still supervised"
+        assert len(self.background) <= 2, "a stage has more than one background step to come"
         if self.state not in KILLED:
             assert len(self.steps) == STEPS_HELD.get(self.state, 0), f"steps in {self.state}"
         if self.state in (State.FINISHING, State.RUNNING_AHEAD, State.HELD_AHEAD):

@@ -12,6 +12,8 @@
   mid-step too. What it wrote is summed first, or damage during those checks would pass as sound.
 - A background step runs layer by layer, whenever the stage has no other step whose rows are due.
   The stage hands it back when it is told to stop, has no lease, or must arrange its blocks.
+- The next background step may be handed out before this one ends, so that the device need not wait
+  for the agent. If this one is handed back, so is that one, or it would overtake.
 - A paused step may never be resumed, so its blocks have no seals meanwhile (see `work`). A resumed
   step passes the same checks as a new one.
 
@@ -35,6 +37,7 @@ from ringserve.host.stage.messages import (
     Held,
     Move,
     Moved,
+    NearlyDone,
     NotStarted,
     Order,
     Ready,
@@ -124,6 +127,9 @@ class StageCore:
         self._paused: dict[int, Work] = {}
         """By placement."""
         self._background: Background | None = None
+        self._following: Run | None = None
+        self._finished = 0
+        """The flag of the last background step that ran to its end."""
         self._free_at = 0.0
         self._was_announced = False
         self._lost_device = self._lost_background = False
@@ -145,7 +151,7 @@ class StageCore:
                     await self._run_layer(self._background)
                 await self._take(await self._io.next_step())
         finally:
-            self._background = None
+            self._background = self._following = None
             self._paused.clear()  # They hold the memory of an agent that has gone.
 
     async def _take(self, order: Order) -> None:
@@ -155,8 +161,12 @@ class StageCore:
             io.say(await self._arrange(order))
         elif order.stop:
             self._admit(order)
-            self._background = Background(order, io.now())
-            if self._lost_background:
+            if self._background:
+                self._following = order
+            else:
+                self._background = Background(order, io.now())
+            is_next = self._following or order.follows in (0, self._finished)
+            if self._lost_background or not is_next:
                 self._lost_background = False
                 self._hand_back()
         else:
@@ -245,10 +255,12 @@ class StageCore:
         if not (background := self._background):
             return
         is_starved = self._io.now() > background.ran_at + background.step.starved_s
-        while self._background and (is_starved or self._layer_fits(background, step.rows_due_at)):
+        while is_starved and self._background is background:
             await self._run_layer(background)
+        while self._background and self._layer_fits(self._background, step.rows_due_at):
+            await self._run_layer(self._background)
         if self._background:
-            self._pause(background)
+            self._pause(self._background)
 
     def _layer_fits(self, background: Background, due_at: float) -> bool:
         return self._io.now() + LAYER_SHARE * background.layer_s <= due_at
@@ -263,12 +275,17 @@ class StageCore:
             is_new = not (step.resumes or background.has_run)
             work = self._begun(step, by_layer=True) if is_new else self._resumed(step)
             background.work, background.has_run = work, True
-        await self._advance(work, io.now(), step.slowdown)
+        started = io.now()
+        if 0 < step.notice_s < work.seconds + work.layer_s and not background.is_announced:
+            background.is_announced = True
+            io.say(NearlyDone(step.flag, is_background=True))
+        await self._advance(work, started, step.slowdown)
         background.layer_s = work.layer_s
         background.ran_at = self._free_at = io.now()
         # Safeguard: the lease, before a background step's output leaves
         if work.tokens is not None and self._leased():
             self._end_background(step, self._done(work))
+            self._finished = step.flag
 
     def _pause(self, background: Background) -> None:
         if background.work:
@@ -276,13 +293,14 @@ class StageCore:
             background.work = None
 
     def _hand_back(self) -> None:
-        if background := self._background:
+        while background := self._background:
             self._pause(background)
             answer = Done(0, [], paused=True) if background.has_run else NotStarted()
             self._end_background(background.step, answer)
 
     def _end_background(self, step: Run, answer: Done | NotStarted) -> None:
-        self._background = None
+        following, self._following = self._following, None
+        self._background = Background(following, self._io.now()) if following else None
         self._io.set_flag(step.flag)
         self._io.say(replace(answer, is_background=True))
 

@@ -6,7 +6,8 @@ A stage reports `Ready`, and then answers each `Run` with `Done`. Without a leas
 `NearlyDone`, after which the agent may send the next. `Failed` is a stage's last word.
 `agent.supervisor.LIFE` has every order in which these can come.
 
-Beside those, a stage may have one background step. Its one answer can come between any two others.
+Beside those, a stage may have a background step, whose messages can come between any two others.
+It too may be announced as `NearlyDone`, after which the agent may send one that `follows` it.
 """
 
 import math
@@ -113,8 +114,8 @@ class Run(Struct, frozen=True, tag=0, array_like=True):
     is_first: bool = False
     """This is the ring's first stage, so the batches have no rows yet."""
     stop: int = 0
-    """If not 0, this is a background step, which the stage hands back once this flag is set. It is
-    not announced, and the stage sets `flag` with any answer, to say that the device is free."""
+    """If not 0, this is a background step, which the stage hands back once this flag is set. The
+    stage sets `flag` with any answer, to say that the device is free."""
     resumes: bool = False
     """The step was paused, and goes on with its next layer."""
     starved_s: float = math.inf
@@ -125,6 +126,8 @@ class Run(Struct, frozen=True, tag=0, array_like=True):
     """The agent needs only this step's announcement, so the `Done` that follows one may wait."""
     tells_idle: bool = True
     """It may not wait if it leaves the device idle."""
+    follows: int = 0
+    """The `flag` of a background step that must have run to its end, or this one does not start."""
 
 
 class Resize(Struct, frozen=True, tag=1, array_like=True):
@@ -191,6 +194,7 @@ class NotStarted(Struct, frozen=True, tag=True, array_like=True):
 
 class NearlyDone(Struct, frozen=True, tag=True, array_like=True):
     flag: int
+    is_background: bool = False
 
 
 class Held(Struct, frozen=True, tag=True, array_like=True):

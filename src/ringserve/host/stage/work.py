@@ -80,5 +80,6 @@ class Background:
     work: Work | None = None
     """Unless it is paused, or has not begun."""
     has_run: bool = False
+    is_announced: bool = False
     layer_s: float = math.inf
     """What its last layer took."""

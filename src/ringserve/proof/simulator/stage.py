@@ -102,7 +102,7 @@ class Stage(Process):
         self._was_announced = False
         self._unsaid: list[StageMessage] = []
         self._step: Run | None = None
-        self._background: Run | None = None
+        self._background: deque[Run] = deque()
         self._unreleased: dict[int, tuple[Rows, Rows]] = {}
         """Rows reach their buffer only with the release, so whoever looks early is caught."""
         self._id = order.stage_id.ring
@@ -133,7 +133,8 @@ class Stage(Process):
         self.has_job = False
         self._steps.clear()
         self._unsaid.clear()
-        self._step = self._background = None
+        self._step = None
+        self._background.clear()
         self._unreleased.clear()
 
     def _load(self, employer: Employer, source: Source) -> None:
@@ -204,7 +205,7 @@ class Stage(Process):
 
     def owned(self) -> Iterator[tuple[RingId, bytes]]:
         """For each batch that it has yet to answer for: the seats and blocks of its rows."""
-        for step in (self._step, self._background, *self._steps):
+        for step in (self._step, *self._background, *self._steps):
             if isinstance(step, Run):
                 for buffer, rows, _ in step.batches:
                     table = self._employer.pool.table(buffer, rows)
@@ -229,7 +230,8 @@ class Stage(Process):
             await _until_woken()
         order = self._steps.popleft()
         if isinstance(order, Run) and order.stop:
-            self._background = order
+            self._background.append(order)
+            self.world.reached["background step handed out ahead"] += bool(order.follows)
         elif isinstance(order, Run):
             self._step = order
             self.world.reached["step beside a background step"] += bool(self._background)
@@ -326,7 +328,7 @@ class Stage(Process):
     def say(self, message: StageMessage) -> None:
         step = self._step
         if isinstance(message, Done | NotStarted) and message.is_background:
-            step, self._background = self._background, None
+            step = self._background.popleft()
         elif isinstance(message, Done | NotStarted):
             self._step = None
         if isinstance(message, Done) and step and not message.paused:
