@@ -262,7 +262,8 @@ class Admission:
         rows, read_per_s = 0.0, max(1, shares.SURE_SPEED * self._read_rate.value)
         for each in queue.sessions:
             # The forecast knows of no wait for room, and of no ring that is starved of processors.
-            is_held = each.lacks_room or each.is_barred
+            # Replays bar their tenant's prompts only until they are read, and their rows count.
+            is_held = each.lacks_room or (each.is_barred and not queue.has_replays)
             seen_s = math.inf if is_held else rows / read_per_s
             starts_at = served_s + max(rows * row_s, min(seen_s, JUDGED_AGAIN_S))
             if each in old and starts_at > each.silent_since + limits.longest_wait_s:
