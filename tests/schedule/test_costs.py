@@ -87,6 +87,22 @@ def test_stalls_in_a_fifth_of_the_small_steps_do_not_make_a_stage_look_slow(seed
     assert slow_steps <= 2
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_stalls_do_not_make_a_slow_stage_look_like_a_quick_one_with_costly_attention(seed):
+    rng, stage, hidden = Random(seed), Stage(LINE), 0
+    for step in range(400):
+        streams = 5 + 2 * step
+        prompts = Size(rows := rng.randint(1000, 3000), 1.5 * rows, 500 * rows)
+        size = Size(streams, 600 * streams, 600 * streams) if step % 2 else prompts
+        stall_s = (rng.random() < 0.4) * rng.uniform(0, 0.3)
+        stage.learnt.observe(size, 5 * LINE.of(size) + stall_s * (step > 10))
+        hidden += step > 10 and stage.slowdown() < 2.5
+    assert not hidden
+    for _ in range(3):
+        stage.learnt.observe(size, LINE.of(size))
+    assert stage.slowdown() == pytest.approx(1, abs=0.2)
+
+
 def test_check_predicts_less_for_long_contexts_only_if_attention_has_a_cost():
     def predicted(cost, context):
         east, limits = ring("east", "a a b b c c d d e e f f", 96), Limits(cache_rows=10**9)

@@ -6,6 +6,8 @@
 - If all recent steps are slow, or all are quick, the stage's speed has changed by the mildest of
   them. One usual step undoes that.
 - A step that is larger than any before may show a new term, and says nothing of the speed.
+- A stage that has become slow keeps its terms. Its stalls would pass for a new term, which would
+  then explain its slowness away.
 
 journal/decisions/cost-of-attention.md compares the alternatives.
 """
@@ -16,7 +18,7 @@ from collections import defaultdict, deque
 
 import numpy as np
 
-from ringserve.head.schedule.costs import Cost, Size
+from ringserve.head.schedule.costs import SLOW_FACTOR, Cost, Size
 from ringserve.rows import PROBE_ROWS
 
 KNEES = 0, 64, 90, 128, 180, 256, 360, 512
@@ -76,13 +78,14 @@ class LearntCost(Cost):
     def observe(self, size: Size, seconds: float) -> None:
         seconds, expected_s = max(seconds, 1e-6), self._fitted.of(size)
         usual_s = OUTLIER * self._speed * expected_s
-        is_new = usual_s < seconds < usual_s + self._speed * self._unseen_s(size)
+        is_sound = self._speed < SLOW_FACTOR
+        is_new = is_sound and usual_s < seconds < usual_s + self._speed * self._unseen_s(size)
         if not is_new:
             self._ratios.append(seconds / expected_s)
             if (speed := _speed_of(list(self._ratios))) != self._speed:
                 self._publish(speed)
         self._unlearnt_s += expected_s
-        if is_new or self._unlearnt_s >= LEARN_EVERY_S:
+        if is_new or (is_sound and self._unlearnt_s >= LEARN_EVERY_S):
             self._unlearnt_s = 0
             self._learn(size, seconds / self._speed, is_new)
 
