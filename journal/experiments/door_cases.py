@@ -11,7 +11,7 @@ A case is a scene, any of the words below, and its loads in tokens/s (clients fo
     t8           so many tenants. Up to 200 own topics, and of more the k-th sends as 1/k
     small        one more tenant sends a small request every second
     pool300      one more tenant has so many closed loops. `flex20` is the same for flex work
-    slow5        one stage is so many times slower
+    slow5        one stage is so many times slower. With `slows5` it was quick when it was loaded
     stalled      hosts stop for 15 ms, 9% of the time. `frozen` is 150 ms and 20%
     door.CALM_S=10    another value for a constant of the head
 
@@ -37,7 +37,7 @@ from tests.schedule.model_ring import Shape
 
 SCENES = {  # Warm-up, unscored, scored, times the traffic, for how long.
     "steady": (60, 0, 90, 1, 0),
-    "reload": (90, 0, 200, 1, 0),
+    "reload": (120, 0, 240, 1, 0),
     "overload": (30, 40, 60, 2.5, 100),
     "crowd": (30, 0, 75, 4.15, 30),
     "shortage": (40, 0, 75, 1, 30),
@@ -49,6 +49,10 @@ STALLS = {"stalled": (15, 6.3), "frozen": (150, 1.5)}
 
 
 class World(bench.World):
+    def load(self, generation):
+        self.slowdown[6] = self.slow
+        super().load(generation)
+
     def pause(self, host, seconds):
         super().pause(host, max(seconds, self._paused.get(host, 0) - self.now))
 
@@ -121,6 +125,7 @@ def trace(world, every_s, seen=0):
             f"room {pace.prefill_rows_per_s:.0f} read {devices.prefilled.per_s(now):.0f}",
             f"transit {pace.transit_s:.2f} step {pace.step_rows:.0f} load {pace.load.most:.2f}",
             f"lap {pace.lap_s:.3f} mb {pace.microbatches.number}",
+            f"slow {pace.budget.costs.slow_stages} top {pace.most_rows_per_s:.0f}",
             f"tokens {devices.tokens.per_s(now):.0f}",
         )
     world.after(every_s, trace, world, every_s, len(world.exchanges))
@@ -137,8 +142,9 @@ def run(case, level, seed):
     stall_ms, stalls = next((STALLS[word] for word in options if word in STALLS), (0, 2))
     shape = Shape(wire_us=13.7, check_order=False, limits=Limits(), **bench.HOPS["measured"])
     shape.device_gb, shape.pause_ms, shape.pauses_per_s = 73, stall_ms, stalls
+    World.slow = counts.get("slow", 1)
     world = World(shape, seed)
-    world.slowdown[6] = counts.get("slow", 1)
+    world.slowdown[6] = counts.get("slows", World.slow)
     warm_s, unscored_s, scored_s, times, cause_s = SCENES[scene]
     origin = world.now + warm_s
     if scene == "streams":

@@ -60,7 +60,7 @@ def test_the_prompts_of_many_small_tenants_slow_no_large_tenants_streams():
     ring = quick_ring()
     streams = [ring.ask(5, 200, tenant="large") for _ in range(300)]
     ring.run(2)
-    uneven(ring, 1000, 60, 30, 150, 1)
+    uneven(ring, 1000, 20, 30, 600, 1)
     ring.run(45)
     assert all(each.good for each in streams)
 

@@ -5,14 +5,12 @@ that asks for more catches up, and the ring is shared by weight. Idle tenants di
 """
 
 import math
-from bisect import bisect
-from itertools import accumulate
 
-MEMORY_S = 20.0
+MEMORY_S = 10.0
 SMALL_SHARE = 0.5
 """Of the room for prefill. With more, small tenants would often wait for each other."""
 NEARLY = 0.9
-"""The tenant that crosses that share is small too, until it has this much of the next one's use."""
+"""Of the use of the first tenant past that share. Those that use nearly the same share a line."""
 
 
 class RecentUse:
@@ -22,7 +20,6 @@ class RecentUse:
         self._had: dict[str, tuple[float, float]] = {}
         """Each tenant's rows for a unit of weight, and its weight."""
         self._refused: dict[str, float] = {}
-        self._room = 0.0
         self._small = math.inf
         """A tenant is small below so many rows for a unit of weight."""
         self._at = math.inf
@@ -44,12 +41,14 @@ class RecentUse:
 
     def tick(self, rows_per_s: float, now: float) -> None:
         kept, self._at = math.exp(min(0, self._at - now) / MEMORY_S), now
-        whole = rows_per_s * MEMORY_S
-        self._room = whole + kept * max(0, self._room - whole)
         self._had = {name: (kept * r, w) for name, (r, w) in self._had.items() if r * w >= 1}
         self._refused = {name: kept * rows for name, rows in self._refused.items() if rows >= 1}
-        ranked = sorted(self._had.values())
-        totals = list(accumulate(had * weight for had, weight in ranked))
-        crossing = bisect(totals, SMALL_SHARE * self._room)
-        larger = ranked[crossing : crossing + 2]
-        self._small = NEARLY * larger[-1][0] if larger else math.inf
+        left, self._small = SMALL_SHARE * rows_per_s * MEMORY_S, math.inf
+        for had, weight in sorted(self._had.values()):
+            if had * weight > left:
+                self._small = NEARLY * had
+            if (
+                had * weight / 2 > left
+            ):  # One that is mostly within the share is small, unless last.
+                break
+            left -= had * weight
