@@ -65,6 +65,18 @@ def test_the_prompts_of_many_small_tenants_slow_no_large_tenants_streams():
     assert all(each.good for each in streams)
 
 
+def test_a_small_tenant_is_not_shed_with_a_flood_that_has_had_no_prefill_for_minutes():
+    ring = Pipeline(2, step_s=0.01, row_s=0.004)
+    for _ in range(60):
+        ring.ask(1, 5000, tenant="flood")
+    ring.run(140)
+    ring.offer(5, 60, 50, 5, tenant="flood")
+    ring.run(5)
+    quiet = ring.offer(1, 55, 10, 2, tenant="quiet")
+    ring.run(60)
+    assert all(each.finished for each in quiet)
+
+
 def test_a_burst_from_thousands_of_tenants_pauses_no_stream_for_half_a_second():
     ring = Pipeline(3, step_s=0.016, row_s=2e-4)
     streams = [ring.ask(20, 3000, tenant="chat") for _ in range(2)]

@@ -33,11 +33,12 @@ class RecentUse:
     def refused(self, name: str) -> float:
         return self._refused.get(name, 0)
 
+    def is_alone(self, name: str) -> bool:
+        return len(self._had) == (name in self._had)
+
     def is_small(self, name: str, weight: float, more_rows: float) -> bool:
-        """Whether the tenant would be, with so many rows more. One that is alone is not."""
-        had, _ = self._had.get(name, (0, 0))
-        is_alone = len(self._had) == (name in self._had)
-        return not is_alone and had + more_rows / weight < self._small
+        """Whether the tenant would be, with so many rows more."""
+        return self._had.get(name, (0, 0))[0] + more_rows / weight < self._small
 
     def tick(self, rows_per_s: float, now: float) -> None:
         kept, self._at = math.exp(min(0, self._at - now) / MEMORY_S), now
@@ -47,8 +48,7 @@ class RecentUse:
         for had, weight in sorted(self._had.values()):
             if had * weight > left:
                 self._small = NEARLY * had
-            if (
-                had * weight / 2 > left
-            ):  # One that is mostly within the share is small, unless last.
+            # One that is mostly within the share is small, if a larger one follows.
+            if had * weight / 2 > left:
                 break
             left -= had * weight

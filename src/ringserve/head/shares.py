@@ -7,6 +7,7 @@ get less than they need slow down, and their tenant's new prompts wait.
 All of this follows from the present load alone, so it ends with its cause.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -113,6 +114,7 @@ def _press(
     queued = sum(wants[name].weight for name in waiting.queues)
     is_crowded = any(tenant.is_slowed for tenant in devices.tenants)  # Then streams make room.
     waiting.use.tick(top_speed if is_crowded else pace.prefill_rows_per_s, now)
+    devices.flex.use.tick(math.inf, now)  # Flex work has no line, so all its tenants take turns.
     waiting.step_rows = pace.full_step_rows
     for name, queue in waiting.queues.items():
         want = wants[name]

@@ -126,8 +126,9 @@ class Waiting:
         self.rank(queue)
 
     def is_small(self, tenant: Tenant, more_rows: float) -> bool:
-        weight = tenant.share.weight
-        return not tenant.is_slowed and self.use.is_small(tenant.name, weight, more_rows)
+        name, weight = tenant.name, tenant.share.weight
+        is_alone = len(self.queues) == (name in self.queues) and self.use.is_alone(name)
+        return not (is_alone or tenant.is_slowed) and self.use.is_small(name, weight, more_rows)
 
     def rank(self, queue: TenantQueue) -> None:
         """Decide again whether it leads."""
