@@ -42,6 +42,15 @@ def test_only_what_waiting_cannot_mend_becomes_final():
         assert finals == [False, False, miss is not Miss.SILENT]
 
 
+def test_a_first_host_tells_of_its_failure_before_the_second_has_lost_patience():
+    first, second = (Choices(Share(1, URL, PIN, frozenset([0]), {0: Route(n)})) for n in (0, 1))
+    search, now = Search(PIECES[0]), 1.0
+    while (pause_s := first.round_failed(search, now)[1]) and not first.concerns_chain(search, now):
+        now += pause_s
+        assert now < second.patience_s(PIECES[0])
+    assert now >= 1 + FINAL_S
+
+
 def test_the_oldest_unneeded_weights_go_first():
     stored = [Stored(name, 10, at) for at, name in enumerate(["rollback", "a", "b", "c", "live"])]
     keep = {"rollback", "live"}

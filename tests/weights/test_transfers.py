@@ -16,6 +16,7 @@ from ringserve.backends.stand_in import write_model
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.weights import Shares
 from ringserve.weights.arrival import Arrival
+from ringserve.weights.choices import PATIENT_STEPS
 from ringserve.weights.depot import Depot, Place
 from ringserve.weights.messages import Setup
 from ringserve.weights.pipe import Pipe, invitation
@@ -118,7 +119,8 @@ async def test_a_chain_hears_of_its_first_hosts_failure_only_once_that_has_laste
     url = f"{web.url}/elsewhere"
     async with some_hosts(tmp_path) as hosts:
         hosts.tell("a", url, web.pin, [1])
-        hosts.tell("b", url, web.pin, [1], ahead="a")
+        # So deep in the chain, it waits for `a` however slowly that starts.
+        hosts.tell("b", url, web.pin, [1], ahead="a", depth=PATIENT_STEPS)
         assert "which is to pass it on" in await hosts.error("b")
         assert hosts.couriers["a"].stock.status[0].final
 
