@@ -117,10 +117,12 @@ def flip(data):
 
 
 def test_a_flipped_bit_ends_the_link_and_voids_the_flag_of_its_rows(connect):
-    hop = connect(flip)
-    hop.near.flags.set(flag := hop.near.flags.new())
-    hop.send(10, flag=flag, lane=Lane.DECODE)
+    """The rows wait for the header, or the flip could hit the padding ahead of that."""
+    announced = None
+    hop = connect(lambda data: flip(data) if announced else data)
+    hop.send(10, flag=(flag := hop.near.flags.new()), lane=Lane.DECODE)
     announced = hop.next()
+    hop.near.flags.set(flag)
     assert hop.next() == "lost" and hop.far.flags.peek(announced.flag) is Outcome.VOID
     assert hop.changed() == (False, False)
 
