@@ -71,6 +71,7 @@ Another model, which wrote none of these either, read them at `47f41815`. Its ve
 |---|---|
 | **Tests and checkers** | |
 | `4cc44ba9`: the test of a cut that Node sees has new parameters. | Stricter. Its three old cases keep their routes. |
+| `4cc44ba9`: the test of Node's events demands the usual lines only of a stream with a copy. | Rejected in part. Any extra line would have passed in a marked stream. Such a stream must now have only the usual lines once its marks are taken out. |
 | `9551e653`: a lost disk excuses only the requests that had begun, and that no complete report had collected. | Stricter. The one new allowance is for clock skew, which is zero unless several machines' records are merged. |
 | `9551e653`: the record's excuses for lost rows and for a model with no name count the hosts that were seen. | Stricter, and the same as before if no host was seen. The second excuse is still wider than needed since `33e88e40`, in which gateways log the name. A test in `test_models.py` demands the name in that scene. |
 | `33e88e40`: a random export gives `--by` last. | As strict. The judge finds the report of all usage by its first words, and could have taken a random period for it. |

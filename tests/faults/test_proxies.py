@@ -269,6 +269,8 @@ def test_node_s_events_are_the_usual_ones_to_a_program_that_reads_them_first(clu
             usual = r"((: copy .+\n)*(id: .+\n)?(event: .+\n)?data: .+\n\n+)+"
             assert re.fullmatch(usual, text), path
             marked = ask().text
+            marks = r"(event: content_block_delta\n)?data\ndata\n\ufeff:\n|: keep-alive\n"
+            assert re.fullmatch(usual, re.sub(marks, "", marked)), path
             by_line = re.findall(r"(?m)^(?:event:( .*)\n)?data: (.*)$", marked)
             assert events_in(marked) == [
                 (name or None, data if data == "[DONE]" else json.loads(data))
