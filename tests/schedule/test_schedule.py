@@ -7,7 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from ringserve.head.pace import Pace
-from ringserve.head.schedule.budget import MAX_STEP_ROWS, Load
+from ringserve.head.schedule.budget import MAX_STEP_ROWS
 from ringserve.head.schedule.costs import RingCosts, Size
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import Lane, StageCost
@@ -203,7 +203,7 @@ def test_any_costs_and_targets_give_a_plan_that_makes_progress(
     pace.time_microbatch(Size(10), trip_s)
     pace.time_prefill(1, trip_s)
     pace.follow(costs, limits, 0, 1)
-    pace.size_microbatches(streams, share, Load(), 0.95, 0.25)
+    pace.size_microbatches(streams, share, (), 0.95, 0.25)
     pace.size_prefill(1000, 0)
     assert pace.microbatches.number * MAX_STEP_ROWS >= streams >= pace.microbatches.number
     assert 1 <= pace.step_rows <= pace.full_step_rows <= MAX_STEP_ROWS

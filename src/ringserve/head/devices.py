@@ -9,7 +9,6 @@ from collections.abc import Iterator
 from ringserve.head.door import Door
 from ringserve.head.pace import Pace
 from ringserve.head.rates import Rate
-from ringserve.head.schedule.budget import Load
 from ringserve.head.session import Tenant
 from ringserve.head.tenants import Tenants
 from ringserve.head.waiting import Waiting
@@ -46,8 +45,3 @@ class Devices:
     def all_replay(self) -> bool:
         queues = self.waiting.queues
         return all(t.name in queues and queues[t.name].has_replays for t in self.tenants)
-
-    def load_beside(self, pace: Pace) -> Load:
-        """What the other heads' streams take."""
-        loads = [each.own_load for each in self.heads.values() if each is not pace]
-        return Load(sum(each.stage for each in loads), sum(each.link for each in loads))

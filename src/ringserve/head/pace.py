@@ -106,21 +106,26 @@ class Pace:
     # Decode
 
     def size_microbatches(
-        self, streams: float, share: float, others: Load, aim: float, free: float
+        self, streams: float, share: float, others: Sequence["Pace"], aim: float, free: float
     ) -> None:
         """`share` is below 1 if all streams must slow down, to leave the rest to prefill.
 
         `free` is what prefill leaves of the ring. Decode takes more only to meet its aim.
+        `others` are the paces of the other heads on these devices.
         """
         budget = self.budget
         longest_s = self.aim_s = budget.target_s * min(aim, PRESSED_AIM - self._margin)
+        beside = sum(each.microbatches.number * each.microbatches.rows for each in others)
+        least_rows = budget.least_rows(streams + beside)
         if streams:
             yielding_s = min(budget.shortest_period_s(streams, share), LONGEST_PERIOD * longest_s)
             longest_s = max(longest_s, yielding_s, budget.shortest_period_s(streams, MOST_DECODE))
+            longest_s = max(longest_s, budget.trip_s(min(streams, least_rows)))
         own = self.own_load = budget.load(streams, longest_s)
-        self.load = Load(own.stage + others.stage, own.link + others.link)
+        self.load = Load(*map(sum, zip(own, *(each.own_load for each in others), strict=True)))
         spare = max(0, free - self.load.most)
-        self.microbatches = budget.microbatches(streams, max(own.most + spare, 1e-9), longest_s)
+        share = max(own.most + spare, 1e-9)
+        self.microbatches = budget.microbatches(streams, share, longest_s, least_rows)
 
     def next_microbatch_at(self, ready: Iterable[Session]) -> float:
         """When the period lets another microbatch leave. Until then, prefill has the stages."""

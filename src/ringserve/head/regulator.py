@@ -85,7 +85,7 @@ class Regulator:
         free = min(free, 1 - PREFILL_ROOM * self.strangers)
         if self._sized_for != (facts := (streams, free, aim)):
             self._sized_for = facts
-            others = devices.load_beside(pace)
+            others = [each for each in devices.heads.values() if each is not pace]
             share = self._decode_share
             if share < 1:
                 share *= streams / max(1, streams, sum(each.streams for each in devices.tenants))

@@ -39,7 +39,7 @@ WINDOW = 1.2
 where no urgent prompt can pass."""
 BURST_ROOM = 1.2
 """Prompts arrive at random. With less room than this for their mean rate, over 1% are late."""
-CROWDING = 1.5
+CROWDING = 2.0
 """A stalled microbatch holds up those behind it, so more of them shorten the period only while each
 has so many times its stalls to itself, at every stage."""
 MOST_USED = 4.0
@@ -113,9 +113,7 @@ class Budget:
         return Load(stage_s / period_s, streams * self.costs.slowest_link_row_s / period_s)
 
     def _busy_s(self, streams: float, count: int, share: float) -> float:
-        spacing_s = self.decode.spacing_s(streams / count)
-        stalled_s = CROWDING * self.stalled_s / len(self.costs.stages)
-        return count * max(spacing_s / share, spacing_s + stalled_s)
+        return count * self.decode.spacing_s(streams / count) / share
 
     def _period_s(self, streams: float, count: int, share: float) -> float:
         return max(self._busy_s(streams, count, share), self.trip_s(streams / count))
@@ -128,12 +126,25 @@ class Budget:
         )
         return min(self._period_s(streams, n, share) for n in counts[max(0, at - 1) : at + 1])
 
-    def microbatches(self, streams: float, share: float, longest_s: float) -> Microbatches:
+    def least_rows(self, streams: float) -> float:
+        """Smaller microbatches of all the devices' streams would only wait for each other."""
+        stalled_s = CROWDING * self.stalled_s / len(self.costs.stages)
+
+        def are_crowded(count: int) -> bool:
+            rows = streams / count
+            return count * (self.decode.spacing_s(rows) + stalled_s) > self.trip_s(rows)
+
+        counts = range(1, math.ceil(streams) + 1)
+        return streams / (1 + bisect_left(counts, True, key=are_crowded))
+
+    def microbatches(
+        self, streams: float, share: float, longest_s: float, least_rows: float = 1
+    ) -> Microbatches:
         """The quickest that keep to this share, or else those for a period of `longest_s`."""
         if not (count := self.fewest(streams, longest_s)):
             return Microbatches(0, 0, longest_s)
         period_s = min(self._period_s(streams, count, share), longest_s)
-        while count < streams:
+        while count * max(1, least_rows) < streams - 1e-9:
             if (
                 WORTH_A_MICROBATCH * (next_s := self._period_s(streams, count + 1, share))
                 > period_s
