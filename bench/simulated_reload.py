@@ -10,6 +10,9 @@ words below, and its loads: output tokens a second for `chat`, and how many for 
     borrow     devices of 73 GB, so that the generations share one cache's room
     long       attention costs what it does in the long profile, on such devices, as for `agents`
     knee       an H200's floor: a step costs the same up to 180 rows
+    flex       20 closed loops of flex work run beside it
+    tenants    conversations are of 1,200 tenants, of which the k-th has a share of 1/k
+    busy       other work takes the head's thread for 3 ms at a time, and a third of the time
     coarse     each stage has one layer that takes as long as eight
     stalled    each host stops for 15 ms at random, 9% of the time
     quick      hops of 0.1 ms in place of 0.4
@@ -101,6 +104,7 @@ class Exchange:
     prompt: int
     answer: int
     then: object
+    flex: bool = False
     count: int = 0
     cached: int = 0
     generation: int = 0
@@ -230,38 +234,52 @@ class World(ModelRing):
 
     # Clients
 
-    def say(self, history, text, tokens, then):
+    def say(self, history, text, tokens, then, tenant="", flex=False):
         """Send one turn, and call `then` with the history that follows its answer."""
         messages = (*history, ("user", text))
         rows = 1 + sum(1 + (len(content) + 1) // len(ANSWER_WORD) for _, content in messages)
-        ask = Ask(messages, max_tokens=None if self.unlimited else tokens, stream=True)
-        arrival = Arrival(len(self.exchanges), "", ask, self.now)
+        ask = Ask(messages, max_tokens=None if self.unlimited else tokens, stream=True, flex=flex)
+        arrival = Arrival(len(self.exchanges), tenant, ask, self.now)
 
         def answered(said):
-            self.gateway.router.canaries.note(answer_key("", messages, said, ""), 1)
+            self.gateway.router.canaries.note(answer_key(tenant, messages, said, ""), 1)
             then((*messages, ("assistant", said)))
 
-        self.exchanges.append(Exchange(self.now, rows, tokens, answered))
+        self.exchanges.append(Exchange(self.now, rows, tokens, answered, flex))
         self._tell("arrived", arrival)
 
 
-def chat(world, seed, tokens_per_s):
+def chat(world, seed, tokens_per_s, tenants=1):
     trace = os.environ.get("TRACE")
     traffic = TraceTraffic(seed, Path(trace)) if trace else ChatTraffic(seed)
     arrivals, began = enumerate(traffic.arrivals(tokens_per_s)), world.now
 
-    def go_on(history, turns):
+    draws, shares = Random(seed), [*itertools.accumulate(1 / (k + 1) for k in range(tenants))]
+
+    def go_on(history, turns, tenant):
         if turns:
-            turn = turns[0].user, turns[0].answer_tokens, lambda after: go_on(after, turns[1:])
-            world.after(turns[0].pause_s, world.say, history, *turn)
+            turn = turns[0].user, turns[0].answer_tokens, lambda it: go_on(it, turns[1:], tenant)
+            world.after(turns[0].pause_s, world.say, history, *turn, tenant)
 
     def start():
         number, at = next(arrivals)
         conversation = traffic.conversation(number)
-        go_on((("system", conversation.system),), conversation.turns)
+        [tenant] = draws.choices(range(tenants), cum_weights=shares)
+        go_on((("system", conversation.system),), conversation.turns, str(tenant or ""))
         world.after(began + at - world.now, start)
 
     start()
+
+
+def flex_loop(world, draws):
+    text = " ".join(draws.randbytes(3).hex() for _ in range(draws.randint(128, 384)))
+    again = lambda _: world.after(0.1, flex_loop, world, draws)  # noqa: E731
+    world.say((), text, draws.randint(64, 192), again, "flex", True)
+
+
+def distract(world):
+    world.pause("h0", 0.003)
+    world.after(0.003 + world.rng.expovariate(1 / 0.006), distract, world)
 
 
 def agents(world, seed, count):
@@ -299,6 +317,7 @@ def run(case, level, seed, make_world=World):
     if folder := os.environ.get("STEPS"):
         reload_trace.patch(folder)
     hops = HOPS[next((word for word in options if word in HOPS), "usual")]
+    hops = hops | {"tick_ms": 0} if "busy" in options else hops  # Pauses must not overlap.
     costs = {"device_gb": 73 * ("borrow" in options)}
     costs |= LONG_PROFILE["stand_in"] if workload == "agents" or "long" in options else {}
     costs |= KNEE if "knee" in options else {}
@@ -307,7 +326,14 @@ def run(case, level, seed, make_world=World):
     limits = Limits(**LONG_PROFILE["limits"])
     shape = Shape(wire_us=13.7, check_order=False, limits=limits, **costs, **hops)
     world = make_world(shape, seed, "unlimited" in options)
-    {"chat": chat, "agents": agents}[workload](world, seed, level)
+    if workload == "chat":
+        chat(world, seed, level, 1200 if "tenants" in options else 1)
+    else:
+        agents(world, seed, level)
+    for number in range(20 * ("flex" in options)):
+        flex_loop(world, Random(f"{seed} {number}"))
+    if "busy" in options:
+        distract(world)
     world.run(WARM_UP_S[workload])
     began = world.now
     if "steady" in options:
@@ -322,7 +348,7 @@ def run(case, level, seed, make_world=World):
 
 
 def score(world, began, ended):
-    scored = [each for each in world.exchanges if began <= each.arrived < ended]
+    scored = [each for each in world.exchanges if began <= each.arrived < ended and not each.flex]
     seconds = defaultdict(list)
     for each in scored:
         seconds[int(each.arrived - began)].append(each.good)
@@ -340,6 +366,7 @@ def score(world, began, ended):
         "late": sum(each.late for each in served),
         "gappy": sum(not (each.good or each.late) for each in served),
         "refused": sum(each.refused for each in scored),
+        "first_p50_s": statistics.median(each.first - each.arrived for each in served),
         "first_p99_s": np.quantile([each.first - each.arrived for each in served], 0.99),
         "reload_s": ended - began - AFTER_S,
         "read_krows": sum(each.prompt - each.cached for each in served) / 1000,
@@ -360,7 +387,7 @@ def main(run=run):
         jobs = iter([pool.submit(run, *case, seed) for case in cases for seed in seeds])
         for case, level in cases:
             runs = [job.result() for job in itertools.islice(jobs, len(seeds))]
-            means = (f"{key} {statistics.mean(r[key] for r in runs):.1f}" for key in runs[0])
+            means = (f"{key} {statistics.mean(r[key] for r in runs):.{1 + ('first' in key)}f}" for key in runs[0])
             each = (f"{r['good']:.1f}/{r['worst_10s']:.0f}/{r['reload_s']:.0f}s" for r in runs)
             print(f"{case}:{level}", *means, "|", *each, flush=True)
 
