@@ -63,16 +63,16 @@ class Robbed(sim.World):
                 *(f"{leads[int(len(leads) * q)]:.2f}" for q in (0.02, 0.1, 0.3, 0.5, 0.9)),
             )
 
-    def say(self, history, text, tokens, then):
+    def say(self, history, text, tokens, *rest):
         rival = min(self.draws.sample(self.strains, 2))
         if len(history) == 1:
             is_best = balance.strain(self.view) < rival + OWED_STRAIN * self.owed
             stays = is_best if self.now > 40 else self.draws.random() < 0.45
             self.owed += (self.now > 40) * (1 / 3 - stays)
         elif not (stays := not self.view.report.strain > balance.MISSES > rival):
-            self.after(self.draws.uniform(20, 80), self.say, history, text, tokens, then)
+            self.after(self.draws.uniform(20, 80), self.say, history, text, tokens, *rest)
         if stays:
-            super().say(history, text, tokens, then)
+            super().say(history, text, tokens, *rest)
 
 
 def run(case, level, seed):
