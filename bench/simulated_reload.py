@@ -366,7 +366,7 @@ def score(world, began, ended):
         "late": sum(each.late for each in served),
         "gappy": sum(not (each.good or each.late) for each in served),
         "refused": sum(each.refused for each in scored),
-        "first_p50_s": statistics.median(each.first - each.arrived for each in served),
+        "first_p50_ms": 1000 * statistics.median(each.first - each.arrived for each in served),
         "first_p99_s": np.quantile([each.first - each.arrived for each in served], 0.99),
         "reload_s": ended - began - AFTER_S,
         "read_krows": sum(each.prompt - each.cached for each in served) / 1000,
@@ -387,7 +387,7 @@ def main(run=run):
         jobs = iter([pool.submit(run, *case, seed) for case in cases for seed in seeds])
         for case, level in cases:
             runs = [job.result() for job in itertools.islice(jobs, len(seeds))]
-            means = (f"{key} {statistics.mean(r[key] for r in runs):.{1 + ('first' in key)}f}" for key in runs[0])
+            means = (f"{key} {statistics.mean(r[key] for r in runs):.1f}" for key in runs[0])
             each = (f"{r['good']:.1f}/{r['worst_10s']:.0f}/{r['reload_s']:.0f}s" for r in runs)
             print(f"{case}:{level}", *means, "|", *each, flush=True)
 
