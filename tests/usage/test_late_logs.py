@@ -268,5 +268,15 @@ def test_a_written_off_node_is_listed_only_while_it_could_work(books):
     books.checkpoint(3600)
     assert unheard(books, books.now - 5) == {"h6"}
     books.leave("h6")
-    books.checkpoint(10)
+    books.checkpoint(LEASE_S + 10)
     assert not unheard(books, books.now - 5)
+
+
+def test_a_host_that_left_its_rings_unheard_is_listed_from_then(books):
+    """It may be cut off with a gateway that an operator has made the loader forget."""
+    books.silent = {"h6"}
+    books.checkpoint(10)
+    books.leave("h6")
+    books.checkpoint(10)
+    books.accept_all()
+    assert unheard(books, books.now - 5) == {"h6"}

@@ -19,5 +19,5 @@ journal once every page is synced. Opening a cache checks the journal against it
 
 **Tests.** `test_a_crash_in_mid_commit_and_a_damaged_journal_give_no_wrong_cache` crashes at every write, with six kinds of damage each. `test_a_crash_at_any_write_of_a_commit_costs_no_rebuild`.
 
-**Cost.** A commit syncs six times, where it synced five, and hashes its journal. No stream waits for it. A crash can cost a needless rebuild in a transaction that has outgrown SQLite's 64 MiB of memory.
+**Cost.** A commit syncs six times, where it synced five, and hashes its journal. In three alternating runs on a busy core, a commit of 50 pages took 4.7, 4.9 and 5.5 ms, against 3.3, 3.6 and 4.8. No stream waits for it. A crash can cost a needless rebuild in a transaction that has outgrown SQLite's 64 MiB of memory.
 A disk that confirms the seal's sync and then loses that write, in the very commit that crashes, is not noticed. Nor is one that loses both a page and its checksum.

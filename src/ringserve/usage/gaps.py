@@ -41,11 +41,9 @@ def _unheard(db: Database, closed: float, until: float) -> dict[str, Gap]:
     stored = [gap for gap in losses(db) if gap.cause.endswith(UNHEARD)] if bounds else []
     found: dict[str, Gap] = {}
     for number, account in read_accounts(db, bounds).items():
-        awaited_again = replace(
-            account, written_off_at=0, sealed=max(closed, account.written_off_at)
-        )
-        end = min(until, bounds[number]) if account.is_finished else until
-        if account.written_off_at and (span := awaited_again.gap(end)):
+        is_bounded = account.run.role == "gateway" or account.stands_in
+        end = min(until, bounds[number]) if is_bounded else until
+        if span := account.after_write_off(closed, end):
             cause = f"{account.node} {UNHEARD}"
             new = make_gap((number, cause, span.since), cause, span.since, span.until)
             joins = (g for g in stored if g.cause == cause and g.since <= span.since <= g.until)

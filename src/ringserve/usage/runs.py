@@ -13,6 +13,7 @@ from collections.abc import Iterable
 import msgspec
 from msgspec.structs import replace
 
+from ringserve.protocol.lease import LEASE_S
 from ringserve.protocol.usage import NEVER, Gap, Run
 from ringserve.system.sql import Database
 
@@ -127,6 +128,18 @@ class Account(msgspec.Struct, array_like=True):
             cause = f"{self.node} did not report"
         key = run.number, self.position
         return make_gap((*key, self.write_offs) if self.write_offs else key, cause, since, until)
+
+    def after_write_off(self, since: float, until: float) -> Gap | None:
+        """The part of this time in which it may have worked beyond its accepted gap.
+
+        A host that has left its rings may serve a forgotten gateway until that one's lease ends.
+        """
+        if not self.written_off_at:
+            return None
+        idle_since = max(self.run.idle_since, self.doubted_until)
+        since = max(since, min(self.written_off_at, idle_since))
+        run = replace(self.run, idle_since=idle_since + LEASE_S)
+        return replace(self, run=run, written_off_at=0, sealed=since).gap(until)
 
     def spells(self, gap: Gap) -> list[Gap]:
         """Split the gap around the time in which the run had no ring, for storing."""
