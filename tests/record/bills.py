@@ -8,6 +8,8 @@ from tests.record import stand_in
 
 COLUMNS = ("prompt_tokens", "cached_tokens", "completion_tokens", "rows", "repeated_rows")
 LOST_STORE = "the store was lost or restored"
+WRITTEN_OFF = "has had its gap accepted"
+"""Such a gap follows a loss. It excuses nothing here, since a lost node does no more work."""
 
 
 def _lines(r):
@@ -24,6 +26,7 @@ def gaps_over(r, calls, report=None):
     return {
         " ".join(gap["cause"].split()[:2])
         for gap in (report["gap_details"] if report else r.gaps)
+        if WRITTEN_OFF not in gap["cause"]
         for call in calls
         if _moment(gap["since"] or 0) <= call["end"] and call["sent"] <= _moment(gap["until"])
     }
@@ -49,7 +52,9 @@ def gaps(r):
     r.gaps = report["gap_details"]
     lost = _lost_nodes(r)
     for gap in r.gaps:
-        node = re.match(r"(?:host|gateway) (\S+) .*lost power or its disk", gap["cause"])
+        node = re.match(
+            rf"(?:host|gateway) (\S+) .*(lost power or its disk|{WRITTEN_OFF})", gap["cause"]
+        )
         is_due = (
             node[1] in lost if node else gap["cause"].startswith(LOST_STORE) and r.is_recovered()
         )

@@ -157,7 +157,8 @@ def test_a_month_can_be_closed_after_a_busy_host_is_lost(cluster):
     cluster.run("usage", "--accept", gap["id"], "--reason", "the disk is gone")
     header, *_ = cluster.run(*closing).stdout.splitlines()
     assert header.startswith("day,tenant,rows,")
-    assert [each["id"] for each in cluster.json("usage")["gap_details"]] == [gap["id"]]
+    later, same = cluster.json("usage")["gap_details"]
+    assert same["id"] == gap["id"] and later["cause"].startswith("host h3 has had its gap accepted")
     history = cluster.run("history").stdout
     assert gap["id"] in history and "the disk is gone" in history
 

@@ -148,7 +148,7 @@ def test_a_lost_last_host_is_counted_from_the_rows_that_came_back(cluster):
     assert "--accept GAP" in refused.stderr
     cluster.run("usage", "--accept", ",".join(gap["id"] for gap in report["gap_details"]))
     accepted = cluster.json("usage", "--require-complete")["accepted_gaps"]
-    assert ["may still work" in each for each in accepted] == [False, True] * 2
+    assert ["gone on working" in each for each in accepted] == [False, True] * 2
 
 
 def test_an_argument_that_is_not_utf_8_is_named(up):

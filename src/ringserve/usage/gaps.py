@@ -20,7 +20,7 @@ NO_OUTCOMES = "tokens and results were lost with the gateways' memory, before no
 CLOCK = "the loader's clock went back, so usage of this time may be dated in another period"
 LOST = "the store was lost or restored, and the nodes' logs may not give all that it had"
 ORPHANS = "requests were resent whose first sending the ledger no longer has, and are not counted"
-UNHEARD = "has not reported since its gap was accepted, and may still work"
+UNHEARD = "has had its gap accepted, but may have gone on working"
 DAYS = 10**6
 """A gap's `day` has this added for each earlier gap of its kind on that day."""
 
