@@ -12,13 +12,18 @@ import argparse
 import dataclasses
 import gc
 import importlib
+import itertools
 import math
 import statistics
 from collections import Counter, defaultdict
 from random import Random
 
+from bench import light_cell
 from bench.light_cell import FORK, Cell
 from bench.simulated_reload import AFTER_S, HOPS, LOAD_S
+from ringserve.gateway.api.request import Ask
+from ringserve.gateway.conversation import answer_key
+from ringserve.gateway.requests import Arrival
 from ringserve.proof.bench.record import UNFINISHED
 from ringserve.proof.bench.traffic import ChatTraffic
 from ringserve.proof.simulator.loader import SIGNER
@@ -169,8 +174,24 @@ def play(case):
     print(f"seed {cell.args.seed} {case}", *lines, sep="\n   ", flush=True)
 
 
+def among_tenants(count):
+    """The k-th tenant has conversations in proportion to 1/k."""
+    weights = list(itertools.accumulate(1 / k for k in range(1, count + 1)))
+
+    def arrival(client, _, ask, now):
+        [tenant] = Random(ask.messages[1][1]).choices(range(count), cum_weights=weights)
+        return Arrival(client, str(tenant), ask, now)
+
+    def key(_, messages, *rest):
+        return answer_key(arrival(0, "", Ask(messages), 0).tenant, messages, *rest)
+
+    light_cell.Arrival, light_cell.answer_key = arrival, key
+
+
 def play_seed(args):
     global cell
+    if args.tenants > 1:
+        among_tenants(args.tenants)
     layers = (96 // args.stages,) * args.stages
     shape = Shape(layers, wire_us=13.7, check_order=False, device_gb=args.gb, **HOPS[args.hops])
     cell = Reloading(args, shape, ChatTraffic(args.seed))
@@ -187,7 +208,9 @@ if __name__ == "__main__":
     parser.add_argument("--starved", action="store_true")
     parser.add_argument("--hops", choices=HOPS, default="measured")
     numbers = {"rings": 1, "gateways": 2, "rate": 4300, "gb": 73, "warm": 100, "seed": 1}
-    for option, default in (numbers | {"stages": 12, "processes": 1, "shards": 1}).items():
+    for option, default in (
+        numbers | {"tenants": 1, "stages": 12, "processes": 1, "shards": 1}
+    ).items():
         parser.add_argument(f"--{option}", type=int, default=default)
     gc.set_threshold(100_000, 50, 100)
     play_seed(parser.parse_args())

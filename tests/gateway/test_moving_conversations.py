@@ -99,7 +99,7 @@ def test_while_memory_is_short_a_long_history_still_moves_only_when_there_is_tim
     rig.report(2, "a", free_cache_rows=40_000, rows_per_s=1000, spare_rows_per_s=1000)
     rig.assign(load(1, a=DRAINING, drain_s=None), load(2, a=SERVING, drain_s=None))
     rig.report(2, "a", free_cache_rows=40_000, rows_per_s=1000, **BUSY)
-    assert goes_to(rig, 3000, max_tokens=150) == 1
+    assert goes_to(rig, 3000, max_tokens=400) == 1
 
 
 @pytest.mark.parametrize(("wait_s", "drain_s", "generation"), [(0, 50, 1), (7, 50, 2), (7, 90, 1)])

@@ -8,7 +8,8 @@ resends of its own answers, if they will end by a deadline:
 - It is the end of the ring's longest running answer while a further load waits to start.
 - It is that too while the new ring needs the old one's memory, as in a swap or with both caches
   nearly full. A long history is exempt, since it needs as much memory on either ring.
-- Except on a lone, busy ring, a turn adds no more steps than its history would cost to read.
+- Otherwise too, a turn adds no more steps to the drain than its history would cost to read. A very
+  long history is exempt, and so is any on a lone ring that is busy.
 
 An answer's length is estimated from its `max_tokens` and the `lengths` of recent answers. A longer
 history may take a greater risk of passing the deadline, so conversations leave by degrees.
@@ -167,10 +168,12 @@ def _likely_tokens(request: Request, rows: int, ring: RingView) -> float:
 
 def _prolongs_in_vain(request: Request, rows: int, old: RingView, new: RingView) -> bool:
     """Whether the steps that its answer would add to the drain cost more than its history does."""
-    if len(new.generation.ring_names) == 1 and new.report.capacity_used > BUSY:
+    limits, reading_s = new.generation.limits, new.seconds_for(rows)
+    is_lone_and_busy = len(new.generation.ring_names) == 1 and new.report.capacity_used > BUSY
+    if is_lone_and_busy or reading_s > limits.first_token_s:  # Others would be late for it.
         return False
     tokens = _likely_tokens(request, rows, old) + _tokens_until_start(old)
-    worth_steps = new.seconds_for(rows) / (STEP_SHARE * new.generation.limits.token_gap_s)
+    worth_steps = reading_s / (STEP_SHARE * limits.token_gap_s)
     return 0 < old.report.tokens_left < tokens - worth_steps < math.inf
 
 
