@@ -22,6 +22,19 @@ export function resuming(gateways, silentMs = 10_000) {
       if ((strikes = isCutOff ? strikes + 1 : 0) > 1) leave();
     };
   }
+  // A gateway that does not answer, while another does, is left long before `silentMs`. Say which one to try next.
+  const probes = new Map();
+  function successorOf(gateway) {
+    const others = gateways.filter((each) => each !== gateway);
+    async function probe() {
+      const live = fetch(`${gateway}/live`, { method: "HEAD", signal: AbortSignal.timeout(2000) });
+      if (await live.then(() => true, (error) => error.name !== "TimeoutError")) return;
+      const healthy = others.map(async (each) => ((await health(each)) === 200 ? each : Promise.reject()));
+      return Promise.any(healthy).catch(() => {});
+    }
+    if (!probes.has(gateway)) probes.set(gateway, probe().finally(() => probes.delete(gateway)));
+    return probes.get(gateway);
+  }
   return async (url, init) => {
     const given = new Headers(init.headers);
     given.set("Ringserve-Copy", "true"); // With a copy of the tokens, a resend need not decode them again.
@@ -102,7 +115,12 @@ export function resuming(gateways, silentMs = 10_000) {
         try {
           for (let rest = ""; ; ) {
             const timer = setTimeout(() => stop.abort(new Error("the stream is silent")), silentMs);
-            const { done, value } = await reader.read().finally(() => clearTimeout(timer));
+            let isQuiet = true;
+            const watch = setInterval(async () => {
+              const next = headers.has("Last-Event-ID") && (await successorOf(response.gateway));
+              if (next && isQuiet) (at = gateways.indexOf(next)), mine.abort(new Error("the gateway is down"));
+            }, 1000);
+            const { done, value } = await reader.read().finally(() => (clearTimeout(timer), clearInterval(watch), (isQuiet = false)));
             if (done) throw new Error("the stream was cut");
             const whole = (rest + value).split("\n\n");
             rest = whole.pop();

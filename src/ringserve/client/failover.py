@@ -14,8 +14,14 @@ from typing import Any, NamedTuple
 
 SILENT_S = 10.0
 """A stream gets a keep-alive every 5 s, so one that has missed two has lost its gateway."""
+QUIET_S = 1.0
+DOWN_S = 2.0
+"""A stream that has been quiet for the first asks its gateway's `/live`. It leaves if that gets no
+reply in the second, while another gateway is healthy. A false alarm costs only a resend."""
+LOOK_S = 0.5
+"""How often a quiet stream looks for those replies."""
 ASK_S = 2.0
-"""How often a gateway's `/live` is asked, while any request waits for its status line."""
+"""How often a gateway's `/live` is asked, while any request waits for it."""
 ANSWER_S = 6.0
 """How long a gateway has to answer that."""
 PATIENCE_S = 30.0
@@ -52,22 +58,28 @@ gateway wakes from a pause and finds that waiting."""
 
 
 @asynccontextmanager
-async def timeout(seconds: float) -> AsyncIterator[None]:
-    """As `asyncio.timeout`, but time hardly counts while this program holds up its own loop."""
-    loop, step_s = asyncio.get_running_loop(), seconds / 4
+async def timeout(
+    seconds: float, gives_up: Callable[[float], bool] | None = None
+) -> AsyncIterator[None]:
+    """As `asyncio.timeout`, but time hardly counts while this program holds up its own loop.
+
+    `gives_up` is told every `LOOK_S` how much time has counted, and may end the wait early.
+    """
+    loop, step_s = asyncio.get_running_loop(), min(seconds / 4, LOOK_S if gives_up else math.inf)
     timer: asyncio.TimerHandle
 
-    def count(steps_left: float, due: float) -> None:
+    def count(steps: float, due: float) -> None:
         nonlocal timer
         now = loop.time()
-        steps_left -= 1 if now < due + step_s / 4 else 0.125
-        if steps_left > 0:
-            timer = loop.call_at(now + step_s, count, steps_left, now + step_s)
-        else:
+        is_punctual = now < due + seconds / 16
+        steps += 1 if is_punctual else 0.125
+        if steps * step_s >= seconds or (is_punctual and gives_up and gives_up(steps * step_s)):
             limit.reschedule(now)
+        else:
+            timer = loop.call_at(now + step_s, count, steps, now + step_s)
 
     async with asyncio.timeout(None) as limit:
-        timer = loop.call_later(step_s, count, 4, loop.time() + step_s)
+        timer = loop.call_later(step_s, count, 0, loop.time() + step_s)
         try:
             yield
         finally:
@@ -96,10 +108,15 @@ class Gateways:
         self._health: dict[str, _Health] = {}
 
     def pick(self, among: list[str]) -> str:
-        """A gateway that has failed comes last until its `/health` is good again."""
+        """A gateway that has failed comes last until its `/health` is good again.
+
+        So does one that owes a reply, since gateways are often lost together.
+        """
         for url in list(self._failed):
             self._probe(url, "/health")
-        return random.choice([url for url in among if url not in self._failed] or among)
+        sound = [url for url in among if url not in self._failed]
+        awake = [url for url in sound if self._owed_s(url + "/health") < LOOK_S]
+        return random.choice(awake or sound or among)
 
     def failed(self, url: str) -> None:
         self._failed.add(url)
@@ -122,6 +139,23 @@ class Gateways:
             if (closed > CLOSED_ASKS and self._has_relief(url)) or self.is_cut_off(url):
                 return None
         return True
+
+    def is_down(self, url: str) -> bool:
+        """Whether the gateway is silent while another is healthy. This also asks them again.
+
+        The other's reply must be the newer, or the fault may be in this program's own network.
+        """
+        self._probe(url, "/live")
+        if (owed_s := self._owed_s(url + "/live")) < LOOK_S:
+            return False
+        asked_at, _ = self._probes[url + "/live"]
+        healthy = [o for o in self.urls if o != url and self._has_had_s(o, 200) >= 0]
+        return owed_s >= DOWN_S and any(self._health[o].at > asked_at for o in healthy)
+
+    def _owed_s(self, page_url: str) -> float:
+        """For how long its latest probe has been waiting."""
+        asked_at, probe = self._probes.get(page_url, (0, None))
+        return time.monotonic() - asked_at if probe and not probe.done() else 0
 
     def is_cut_off(self, url: str) -> bool:
         """Whether the gateway lives, but only others have rings. This also asks them again."""
@@ -210,8 +244,12 @@ class Attempts:
 
     def is_stranded(self) -> bool:
         """Whether the stream had better be resumed elsewhere, though its keep-alives still come."""
-        can_resume = self._give_up_at > -math.inf and not self.has_ended
-        return self._is_idle and can_resume and self._gateways.is_cut_off(self.url)
+        return self._is_idle and self._can_resume and self._gateways.is_cut_off(self.url)
+
+    def is_forsaken(self, quiet_s: float) -> bool:
+        """Whether a stream that has been quiet for so long need not wait out `SILENT_S`."""
+        may_leave = quiet_s >= QUIET_S and bool(self.last_event_id) and self._can_resume
+        return may_leave and self._gateways.is_down(self.url)
 
     def body(self, first_body: bytes) -> bytes:
         """The body of the next try: the request's JSON object, with any copy of its tokens."""
@@ -250,6 +288,10 @@ class Attempts:
         self.url = self._gateways.pick(self._untried)
         self._tried_at = time.monotonic()
         return True
+
+    @property
+    def _can_resume(self) -> bool:
+        return self._give_up_at > -math.inf and not self.has_ended
 
     @property
     def _has_begun(self) -> bool:

@@ -102,7 +102,7 @@ class _Exchange(httpx2.AsyncByteStream):
         while _is_stream(self._response):
             try:
                 chunks = self._response.aiter_raw()
-                while data := await _next_in_time(chunks):
+                while data := await _next_in_time(chunks, attempts):
                     yield attempts.whole_events(data)
                     if attempts.is_stranded():
                         raise httpx2.ReadError(f"{attempts.url} has lost its rings")
@@ -276,9 +276,9 @@ def _is_stream(response: httpx2.Response) -> bool:
     return bool(response.headers.get("content-type", "").startswith("text/event-stream"))
 
 
-async def _next_in_time(chunks: AsyncIterator[bytes]) -> bytes:
+async def _next_in_time(chunks: AsyncIterator[bytes], attempts: Attempts) -> bytes:
     try:
-        async with failover.timeout(failover.SILENT_S):
+        async with failover.timeout(failover.SILENT_S, attempts.is_forsaken):
             return await anext(chunks, b"")
     except TimeoutError:
         raise httpx2.ReadError("the gateway has fallen silent") from None

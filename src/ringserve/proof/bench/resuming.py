@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 from dataclasses import replace
 from urllib.parse import urlsplit
 
-from ringserve.client.failover import PORT_CLOSED, SILENT_S, Attempts, Gateways
+from ringserve.client.failover import LOOK_S, PORT_CLOSED, QUIET_S, SILENT_S, Attempts, Gateways
 from ringserve.proof.client import Call, Client
 from ringserve.proof.history import Exchange, now
 
@@ -74,8 +74,10 @@ class ResumingClient:
                 read_at = now()
             if not call.request.event_id:
                 whole.status, whole.headers = call.status, call.headers
-            while not call.ended.done() and (left_s := read_at + SILENT_S - now()) > 0:
-                await asyncio.wait([call.ended], timeout=left_s)
+            while not call.ended.done() and (quiet_s := now() - read_at) < SILENT_S:
+                if attempts.is_forsaken(quiet_s):
+                    break
+                await asyncio.wait([call.ended], timeout=max(LOOK_S, QUIET_S - quiet_s))
             call.end("broken", "silent")
         finally:
             running.cancel()
