@@ -6,14 +6,15 @@ between. Every stage pauses prefill for decode, so none needs a forecast. The or
 1. Probes, since a ring that waits for one can do nothing else.
 2. Streams that lack only a few rows after a loss.
 3. Microbatches, as many as `pace` allows.
-4. Replays, while they are few or every tenant has some. They go in the decode lane, and so pass
-   the prefill in the ring. Many replays carry their generation's streams, in place of microbatches.
+4. Replays, while some tenant's are few or every tenant has some. They go in the decode lane, and so
+   pass the prefill in the ring. Many carry their generation's streams, in place of microbatches.
 5. The front of the queue, while the ring holds no more prefill than keeps it busy.
 6. Flex work, while that queue is empty.
 """
 
 import math
 from collections.abc import Callable, Sequence
+from itertools import accumulate, islice
 
 from ringserve.head import flex
 from ringserve.head.core import Head
@@ -28,7 +29,7 @@ from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 
 LEADING_S = 1.0
-"""Replays lead while the ring can read them all in this time."""
+"""Replays are few if the ring can read them all in this time."""
 TAPER = 1.05
 """The last microbatch is smaller than the others, so that it catches up with them after a stall."""
 TIMER_S = 0.0005
@@ -100,9 +101,19 @@ class Scheduler:
     def _are_many(self, epoch: Epoch) -> bool:
         return self._devices.waiting.replay_rows > LEADING_S * epoch.work.pace.most_rows_per_s
 
+    def _are_of_floods(self, epoch: Epoch) -> bool:
+        """Whether each tenant that has replays has many, and some other tenant would wait."""
+        waiting, few = self._devices.waiting, LEADING_S * epoch.work.pace.most_rows_per_s
+        for queue in waiting.queues.values():
+            if queue.has_replays and not queue.sessions[0].lacks_room:
+                replays = islice(queue.sessions, queue.index(Priority.PREEMPTED))
+                if all(rows <= few for rows in accumulate(map(waiting.rows_for, replays))):
+                    return False
+        return not self._devices.all_replay
+
     def _leading_step(self, epoch: Epoch, now: float) -> Step | None:
         waiting, costs = self._devices.waiting, epoch.work.pace.budget.costs
-        if not waiting.replays or (self._are_many(epoch) and not self._devices.all_replay):
+        if not waiting.replays or (self._are_many(epoch) and self._are_of_floods(epoch)):
             return None
         # A step at each stage and one on each link keep the ring busy. More would only queue.
         if epoch.decode_steps - epoch.microbatches >= 2 * len(costs.stages):
