@@ -122,6 +122,32 @@ def test_replays_do_not_all_go_to_the_one_easy_ring_that_every_other_gateway_see
     assert 0 < rings.count("r1") < len(rings) / 3
 
 
+def test_replays_spread_over_all_rings_whose_strain_is_usual():
+    rig, streams = cell(rings=13, streams=780)
+    for number in range(1, 13):
+        rig.report(1, f"r{number}", **BUSY, strain=1 + number / 10, rows_per_s=1e9)
+    stall(rig, "r0", 0.5)
+    rings = [opened.ring.ring for opened in rig.opens[len(streams) :]]
+    assert max(map(rings.count, rings)) < 2 * len(rings) / 12 and "r12" not in rings
+
+
+def test_a_replay_avoids_a_ring_whose_cache_is_full():
+    rig, streams = cell(rings=3, streams=30)
+    rig.report(1, "r1", **BUSY, free_cache_rows=0)
+    stall(rig, "r0", 0.5)
+    assert {opened.ring.ring for opened in rig.opens[len(streams) :]} == {"r2"}
+
+
+def test_a_lost_ring_s_prompts_do_not_all_go_to_the_one_easy_ring():
+    rig, _ = cell(rings=24, streams=0)
+    asked = [rig.ask() for _ in range(720)]
+    for number in range(2, 24):
+        rig.report(1, f"r{number}", **BUSY, strain=5)
+    stall(rig, "r0", 0.5)
+    rings = [opened.ring.ring for opened in rig.opens[len(asked) :]]
+    assert 0 < rings.count("r1") < len(rings) / 3
+
+
 def test_a_head_that_falls_silent_before_it_has_reported_its_first_streams_is_left():
     rig, [(_, first)] = cell()
     rig.report(1, first.ring.ring, running=0)
@@ -169,3 +195,43 @@ def test_a_draining_stream_moves_to_the_next_placement_only_if_that_goes_on(stay
     report(old, handed_over=True)
     rig.wait(2)
     assert [each.ring for each in rig.opens] == ([old] if stays else [old, new])
+
+
+def test_a_late_report_that_left_its_head_in_time_delays_no_later_replay():
+    rig, [(_, first)] = cell()
+    name, sent_at = first.ring.ring, rig.now
+    rig.silence(1, name)
+    rig.now += 0.7
+    rig.hear(RingReport(first.ring, sent_at + 0.25, True, **IDLE | BUSY))
+    rig.call("tick")
+    stall(rig, name, 0.5)
+    assert is_left(rig, name)
+
+
+def test_a_pause_that_was_no_false_alarm_delays_no_later_replay():
+    rig, [(_, first)] = cell()
+    rig.now += 0.39
+    rig.report(1, first.ring.ring, **BUSY)
+    stall(rig, first.ring.ring, 0.5)
+    assert is_left(rig, first.ring.ring)
+
+
+def test_a_ring_is_left_after_a_second_whatever_pauses_it_has_had():
+    rig, [(_, first)] = cell()
+    stall(rig, first.ring.ring, 1.75)
+    rig.report(1, first.ring.ring, **BUSY)
+    rig.wait(10)
+    stall(rig, first.ring.ring, 1)
+    assert rig.core.tally.rings_left_early == 2
+
+
+@pytest.mark.parametrize(("own_pause_s", "opens"), [(0, 2), (0.4, 1)])
+def test_a_silent_head_is_left_between_ticks_while_others_report(own_pause_s, opens):
+    rig, [(_, first)] = cell()
+    other = next(name for name in ("r0", "r1") if name != first.ring.ring)
+    until = rig.now + 0.5
+    rig.now += own_pause_s
+    while rig.now < until - 0.06:
+        rig.now += 0.06
+        rig.report(1, other, **BUSY)
+    assert len(rig.opens) == opens

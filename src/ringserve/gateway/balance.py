@@ -7,8 +7,9 @@
 - A first turn takes the best of three rings, so a choice costs the same with any number of rings.
   Two are random. The third wins a rendezvous hash of its opening, and is favoured a little, so that
   a shared system prompt stays cached.
-- A replay goes ahead of all prompts, so it takes the ring with the fewest rows of other replays. It
-  compares only three, since all gateways replay at once and would otherwise pick the same few.
+- A replay goes ahead of all prompts, so it takes the ring with room in its cache and the fewest
+  rows of other replays. All gateways move a lost ring's requests at once, and must not pick the
+  same few rings. So each compares only three, and a replay minds only unusual strain.
 - Flex work takes the ring that has the least of it.
 """
 
@@ -36,6 +37,8 @@ SPARE_WEIGHT = 0.2
 FAVOUR = 0.03
 """How much more strain than the others the home of a first turn's opening may have."""
 REPLAY_RINGS = 3
+USUAL_SHARE = 2 / 3
+"""This share of the rings, the least strained, are all as good for a replay."""
 SESSION_ROWS = 256
 """Until a ring next reports, each session that it has been sent counts as so many more rows."""
 
@@ -123,18 +126,23 @@ def strain(ring: RingView, rows: int = 0) -> float:
 def best(now: float, request: Request, rings: Iterable[RingView]) -> RingView | None:
     """For a request that has no cache to find."""
     draw = int.from_bytes(request.nonce[:4])
+    usable = [ring for ring in rings if not request.avoids(now, ring)]
+    usual = 1.0
+    if usable and (request.made or request.resumed) and not request.is_flex:
+        strains = sorted(ring.report.strain for ring in usable)
+        usual = max(usual, strains[int(USUAL_SHARE * (len(strains) - 1))])
+        usable = sorted(usable, key=lambda ring: _weight(draw, ring))[:REPLAY_RINGS]
 
     def cost(ring: RingView) -> tuple[object, ...]:
         if request.is_flex:
             return ring.flex_population, _weight(draw, ring)
         if not request.made:
             return not ring.has_room, strain(ring), _weight(draw, ring)
-        replays_s = ring.seconds_for(ring.report.replay_rows + ring.unreported_rows)
-        return replays_s + max(0, ring.report.strain - 1), _weight(draw, ring)
+        report = ring.report
+        replays_s = ring.seconds_for(report.replay_rows + ring.unreported_rows)
+        is_full = report.free_cache_rows < ring.unreported_rows + request.rows
+        return is_full, replays_s + max(0, report.strain - usual), _weight(draw, ring)
 
-    usable = [ring for ring in rings if not request.avoids(now, ring)]
-    if request.made and not request.is_flex:
-        usable = sorted(usable, key=lambda ring: _weight(draw, ring))[:REPLAY_RINGS]
     return min(usable, key=cost, default=None)
 
 

@@ -7,8 +7,8 @@
   However long the lease is, `SILENT_S` is enough, or a ring's only host would not be replaced.
   Where other rings have room for its streams, `silences` calls it broken much sooner.
   Its sessions stay until another ring takes them, so a false alarm costs little.
-- Silence is judged only in `tick`, and only over time in which the gateway itself ran, so that its
-  own pause breaks no ring.
+- Silence is judged only over time in which the gateway itself ran, so that its own pause breaks no
+  ring.
 """
 
 import math
@@ -27,7 +27,7 @@ from ringserve.gateway.requests import Arrival
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.saturation import Saturation
-from ringserve.gateway.silences import REPORT_S, Silences
+from ringserve.gateway.silences import LOOK_S, REPORT_S, Silences
 from ringserve.gateway.states import HAS_FOUND_RING
 from ringserve.gateway.tally import Tally
 from ringserve.gateway.trials import Trials
@@ -113,6 +113,7 @@ class Gateway:
         self._status: GatewayStatus | None = None
         self._traffic: tuple[tuple[Traffic, ...], tuple[TenantRow, ...]] = (), ()
         self._ticked_at = self._swept_at = self._current_at = self._traffic_at = now
+        self._looked_at = now
 
     @property
     def healthy(self) -> bool:
@@ -199,12 +200,15 @@ class Gateway:
                 self._send_status(now, only_news=True)
         elif isinstance(message, RingReport):
             self._hear_report(now, view, message)
+            self._look_for_silence(now)
         elif isinstance(message, Freed):
             view.report = replace(view.report, tenants=view.report.tenants | message.tenants)
         elif isinstance(message, Recount):
             self.answers.recounted(now, message)
         elif isinstance(message, Held):
             self.answers.tokens(now, message.as_tokens())
+            if not view.healthy:
+                self.placer.strand(view, lost=False)
         elif isinstance(message, Ended):
             self.answers.ended(now, message)
             self.trials.ended(message)
@@ -352,10 +356,23 @@ class Gateway:
         silent_s = now - self._heard_at[view.head]
         if view.sessions and silent_s > min(view.lease_s / 2, SILENT_S):
             return True
+        is_overdue = now - view.heard_at > min(view.lease_s, SILENT_S)
+        return self._is_left_early(now, view, late_s) or is_overdue
+
+    def _is_left_early(self, now: float, view: RingView, late_s: float) -> bool:
         excused_s = max(0, late_s) + (0 if view.report.running else REPORT_S)
-        if view.sessions and self.silences.is_left(now, view, silent_s - excused_s):
-            return True
-        return now - view.heard_at > min(view.lease_s, SILENT_S)
+        silent_s = now - self._heard_at[view.head] - excused_s
+        return bool(view.sessions) and self.silences.is_left(now, view, silent_s)
+
+    def _look_for_silence(self, now: float) -> None:
+        """Waiting for the tick would add up to a quarter of a second to a lost head's pauses."""
+        if (late_s := now - self._looked_at - LOOK_S) < 0:
+            return
+        self._looked_at = now
+        for view in list(self.rings.views.values()):
+            if view.healthy and self._is_left_early(now, view, late_s):
+                self._break(now, view, lost=False)
+                self.placer.place_waiting(now)
 
     def _dial(self, now: float, host: str, address: str | None) -> None:
         self._cut_off(now, host)
@@ -410,6 +427,7 @@ class Gateway:
         self.router.reset()
         self.placer.strand(view, lost=lost)
         if lost:
+            view.reported_at = -math.inf
             self.trials.ring_lost(view)
 
     def _review(self, now: float) -> None:

@@ -159,6 +159,8 @@ class RingView:
     """The earliest time by which, at any report in its drain, all its answers were due to end."""
     healthy: bool = False
     heard_at: float = 0
+    reported_at: float = -math.inf
+    """When its head last reported on the link that is open now."""
     broken_at: float = -math.inf
     doubted_at: float = -math.inf
     """When its head last reported a heartbeat that was overdue, or no lease."""
@@ -228,7 +230,7 @@ class RingView:
 
     def hear(self, now: float, report: RingReport) -> None:
         self.report = report
-        self.heard_at = now
+        self.heard_at = self.reported_at = now
         self.doubted_at = now if report.unanswered_s or not report.healthy else self.doubted_at
         self.expected = report.recovering
         self.unreported_rows = 0

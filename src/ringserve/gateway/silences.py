@@ -3,7 +3,7 @@
 Answers are deterministic, and a token counts only from a request's newest session. So a false alarm
 changes no answer and no bill. It does cost the other rings' prefill time, which these rules bound:
 
-- The ring must have been silent for clearly longer than in any recent pause that it came back from.
+- After a pause that was, or would have been, a false alarm, the ring must be silent for longer.
 - The other rings must be able to read its rows in a few seconds.
 - Only a small share of the rings is left early at a time.
 """
@@ -20,6 +20,10 @@ REPORT_S = 0.25
 OVERDUE_S = 0.4
 PAUSE_FACTOR = 1.5
 PAUSE_HALF_LIFE_S = 600.0
+LATEST_S = 0.9
+"""No earlier pause excuses a longer silence, after which a replay could hide no loss."""
+LOOK_S = 0.05
+"""How often silent heads are looked for between ticks, while other heads report."""
 READ_S = 4.0
 """At the rate of prompts. Replays lead the streams, and so take about half of this."""
 EARLY_SHARE = 0.03
@@ -41,17 +45,18 @@ class Silences:
         last = view.report
         if last.healthy and report.healthy and not report.unanswered_s:
             skipped_s = 0 if last.running and report.running else REPORT_S
-            paused_s = max(last.unanswered_s, now - view.heard_at - skipped_s)
-            if paused_s > OVERDUE_S and view.heard_at:
-                there_s = max(last.unanswered_s, report.asked_at - last.asked_at - skipped_s)
-                times = f"{paused_s:.2f} s ({there_s:.2f} by its head)"
-                self.notes.append(f"ring {written_name(view.id.ring)} paused for {times}")
-            if self._longest_pause_s(now, view) < paused_s < view.lease_s:
+            # A gap that only this gateway has seen was its own, or its network's.
+            gap_s = min(now - view.heard_at, report.asked_at - last.asked_at)
+            paused_s = max(last.unanswered_s, gap_s - skipped_s)
+            if max(OVERDUE_S, self._longest_pause_s(now, view)) < paused_s < view.lease_s:
                 self._pauses[view.head] = paused_s, now
+                self.notes.append(f"ring {written_name(view.id.ring)} paused for {paused_s:.2f} s")
 
     def is_left(self, now: float, view: RingView, silent_s: float) -> bool:
         """`silent_s` is the time since its head last spoke, or last had a heartbeat back."""
-        if silent_s <= OVERDUE_S or silent_s <= PAUSE_FACTOR * self._longest_pause_s(now, view):
+        if silent_s <= OVERDUE_S:
+            return False
+        if silent_s <= min(PAUSE_FACTOR * self._longest_pause_s(now, view), LATEST_S):
             return False
         if not view.healthy:
             return True
