@@ -4,6 +4,7 @@ import pytest
 
 from ringserve.gateway.copies import PIECE_BYTES
 from tests.choices.joined import Joined
+from tests.known.marks import known
 
 BODY = {"prompt": "Hi", "max_tokens": 40, "ignore_eos": True, "seed": 1, "stream": True}
 MOST_BEHIND = PIECE_BYTES // 8
@@ -35,7 +36,15 @@ def test_a_stream_that_lost_its_ring_with_its_gateway_is_not_decoded_from_its_st
     assert other.deliveries[-1].completion_tokens == BODY["max_tokens"]
 
 
-@pytest.mark.parametrize("more", [{}, {"n": 3, "max_tokens": 9}, {"stop": ["never", "e"]}])
+@pytest.mark.parametrize(
+    "more",
+    [
+        {},
+        {"n": 3, "max_tokens": 9},
+        {"stop": ["never", "e"]},
+        {"logprobs": 2, "echo": True, "n": 2, "max_tokens": 6},
+    ],
+)
 def test_the_rest_is_exact_after_any_event_with_any_part_of_the_copy(tiny, tmp_path, more):
     first = streamed(tiny, tmp_path, BODY | more)
     count = len(first.events)
@@ -101,3 +110,34 @@ def test_a_slow_client_gets_no_copy_of_tokens_that_it_has_not_been_sent(tiny, tm
     ring.run_dry()
     ring.read_on(slow, 1)
     assert len(slow.events) == 3 and not slow.copy(3)
+
+
+def test_a_stream_with_log_probabilities_goes_on_from_its_copy(tiny, tmp_path):
+    first = streamed(tiny, tmp_path, BODY | {"logprobs": 3})
+    had = len(first.events) - 3
+    other, _ = resumed(tiny, tmp_path, first, had, first.copy(had))
+    assert other.opens[-1].generated >= BODY["max_tokens"] - 3 - MOST_BEHIND
+    assert other.opens[-1].transcript is None
+
+
+@known("only its head and its gateway had its tokens")
+def test_a_stream_with_no_copy_that_lost_its_head_with_its_gateway_is_not_decoded_again(
+    tiny, tmp_path
+):
+    first = streamed(tiny, tmp_path)
+    other, _ = resumed(tiny, tmp_path, first, len(first.events) - 3, None)
+    assert other.opens[-1].generated > 0
+
+
+def test_a_copy_counts_though_its_replay_must_wait_for_the_link(tiny, tmp_path, monkeypatch):
+    first, other = streamed(tiny, tmp_path), Joined(tiny, tmp_path)
+    other.gateway.heard_horizon(0)
+    monkeypatch.setattr("ringserve.gateway.pacing.WINDOW_BYTES", 1)
+    rest = other.post(BODY, first.events[29][0], copy=first.copy(30))
+    while not rest.events and other.gateway.roster.sessions:
+        other.run(0.001)
+    other.gateway.head_drained(other.now, "a")
+    other.report()
+    other.run_dry()
+    assert rest.events == first.events[30:]
+    assert other.opens[-1].generated >= 30 - MOST_BEHIND

@@ -4,14 +4,12 @@ import pytest
 
 from ringserve.protocol.control import Current
 from tests.choices.joined import Joined
-from tests.known.marks import given, known
+from tests.known.marks import given
 
 BODY = {"prompt": "Hi", "max_tokens": 40, "ignore_eos": True, "seed": 1, "stream": True}
 
 
-@pytest.mark.parametrize(
-    "ahead_s", [30, pytest.param(600, marks=known("a birth in the future passes for an edited id"))]
-)
+@pytest.mark.parametrize("ahead_s", [30, 600])
 def test_a_stream_is_resumed_after_a_fast_clock_is_corrected(tiny, tmp_path, ahead_s):
     def cluster_at(unix_time):
         cluster = Joined(tiny, tmp_path)

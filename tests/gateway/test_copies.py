@@ -20,9 +20,11 @@ def cipher(monkeypatch):
 
 
 def test_valid_pieces_count_in_their_order_among_others():
-    copy, pieces = Copy(SCOPE, b"", transcript := bytearray()), []
+    copy, pieces = Copy(SCOPE, b""), []
+    transcript = b""
     for letter in b"abc":
-        transcript += bytes([letter]) * PIECE_BYTES
+        copy.add(entry := bytes([letter]) * PIECE_BYTES)
+        transcript += entry
         pieces.append(copy.comment().decode().split()[-1])
     returned = " ".join([pieces[0], "junk", pieces[0], pieces[2], pieces[1], pieces[2]])
     assert checked(SCOPE, returned) == transcript

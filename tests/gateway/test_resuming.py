@@ -294,3 +294,39 @@ def test_a_made_up_event_id_does_not_get_past_admission(copies_a_mark):
     for asked in gateway.send(b"%b.%04x" % (made_up, crc_hqx(made_up, 0))).sent[Resume]:
         gateway.hear(Ended(ring, asked.session, "not_held"))
     assert not any(opened.resumed for opened in gateway.opens)
+
+
+def resumed_after_a_loss(broken, **options):
+    """The stream's ring has lost a host, but not its head."""
+    ring, other = broken.opens[0].ring, Gateway()
+    other.report(1, ring.ring, healthy=False)
+    other.core.heard_horizon(0)
+    return other.send(broken.events[1][0], **options)
+
+
+def test_the_head_of_a_broken_ring_hands_over_a_stream_that_has_no_copy(broken):
+    other = resumed_after_a_loss(broken)
+    [asked] = other.sent[Resume]
+    other.wait(0.25)
+    transcript = b"".join(transcribed(7, b" %c" % letter) for letter in b"abc")
+    other.hear(Held(asked.ring, asked.session, transcript, 0, 2))
+    other.wait(0.25)
+    [replay] = other.opens
+    assert replay.ring != asked.ring and replay.generated == 3
+    assert other.run([b" d"], start=3).client.text == " c d"
+    [bill] = other.sent[Delivery]
+    assert (bill.cached_tokens, bill.completion_tokens) == (2, 4)
+
+
+def test_a_stream_whose_broken_ring_s_head_does_not_reply_is_read_as_urgently_as_a_replay(broken):
+    other = resumed_after_a_loss(broken)
+    other.wait(0.75)
+    [opened] = other.opens
+    assert opened.ring != broken.opens[0].ring and (opened.generated, opened.lost_ring) == (0, True)
+
+
+def test_a_head_whose_link_has_closed_is_not_asked_for_a_stream(broken):
+    ring, other = broken.opens[0].ring, Gateway()
+    other.core.heard_horizon(0)
+    other.call("head_lost", ring.ring)
+    assert other.send(broken.events[1][0]).opens and not other.sent[Resume]

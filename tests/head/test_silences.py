@@ -355,3 +355,12 @@ def test_a_prompt_that_gave_its_room_to_an_answer_is_still_read_in_a_flood(answe
     at_its_share_s = 5 * 30_000 * 0.0024
     assert long.times[0] - paused.times[-1] < at_its_share_s / 2
     assert long.finished and long.longest_standstill(ring.now) < SILENCE_S
+
+
+def test_a_stream_that_lost_its_ring_is_not_refused_however_long_it_waits():
+    ring = Pipeline(1, step_s=0.005, row_s=0.0024)
+    for _ in range(4):
+        ring.replay(10_000, 5)
+    lost, new = (ring.ask(20_000, 5, resumed=True, lost_ring=each) for each in (True, False))
+    ring.run_dry()
+    assert new.ended == "overloaded" and lost.finished

@@ -442,3 +442,22 @@ def test_a_pause_in_mid_round_costs_only_its_own_length():
         counts = [stream.count for stream in streams]
         ring.run(1)
         assert all(each.count >= count + 3 for each, count in zip(streams, counts, strict=True))
+
+
+def test_a_resend_that_lost_its_ring_goes_with_the_replays():
+    ring = ModelRing(Shape())
+    ring.ask(10, 100)
+    ring.run(1)
+    replays = [ring.ask(2000, 2, generated=5) for _ in range(20)]
+    plain, urgent = (ring.ask(500, 2, resumed=True, lost_ring=lost) for lost in (False, True))
+    ring.run(6)
+    assert urgent.first < max(replay.first for replay in replays) < plain.first
+
+
+def test_the_replays_of_many_tenants_pass_the_prompts_of_many_others():
+    ring = ModelRing(Shape(check_order=False))
+    replays = [ring.ask(1000, 2, generated=5, tenant=f"t{number % 4}") for number in range(60)]
+    for number in range(200):
+        ring.ask(1000, 2, tenant=f"other{number}", resumed=True)
+    ring.run(5)
+    assert all(replay.count for replay in replays)

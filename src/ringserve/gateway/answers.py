@@ -83,6 +83,7 @@ class Answers:
         arrival.account.enter(request.arrived_at, "recovery" if arrival.position else "waiting")
         if follows_loss(now, self._rings, request):
             request.spare_refusal()
+            request.lost_ring = request.resumed
         if refusal:
             self._roster.fail(request, refusal)
         else:
@@ -138,6 +139,8 @@ class Answers:
             draft.tokens.append(token)
             if draft.transcript is not None:
                 draft.transcript += transcribed(token, text)
+            if draft.copy:
+                draft.copy.add(transcribed(token, text))
             request.token_at = now
             released = draft.text.add(text, finish)
             if draft.flowing and not finish:
@@ -170,6 +173,8 @@ class Answers:
         ring, draft = request.ring, request.draft
         if ring and draft and draft.copy and (transcript := draft.copy.take_if_ahead()):
             self.tokens(now, Held(ring.id, request.session, transcript, 0, 0).as_tokens())
+            # If the replay had to wait, the request would go back to this session and its pace.
+            self._roster.interrupt(request, cancel=True)
             request.note_break(now)
             request.cached_on = ring
             self.placer.place(now, request)

@@ -9,6 +9,8 @@
   Any other may wait for days, so it holds nothing back, and is born again when it starts.
 """
 
+from collections.abc import Callable
+
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.requests import KeyState, Request
 from ringserve.idempotency.rules import birth_at
@@ -19,11 +21,13 @@ RECENT_S = 300.0
 """The horizon is always older than this, so a younger resend need not wait for the ledger."""
 AHEAD_S = 60.0
 """How far the birth in a completion id may lie ahead of the clock. The ledger would keep the
-details of a later one for as long as its client liked."""
+details of a later one for as long as its client liked. An event id that a gateway has written
+is no such edit, and may be from a clock that has since been corrected."""
 
 
 class Births:
-    def __init__(self) -> None:
+    def __init__(self, is_true_resume: Callable[[Request], bool]) -> None:
+        self._is_true_resume = is_true_resume
         self.loader_clock = -NEVER, NEVER
         """The least and the most by which the loader's Unix time is ahead of `now`."""
         self.horizon: float | None = None
@@ -55,6 +59,7 @@ class Births:
         arrived_at = self.arrived_at(request)
         is_from_client = request.born and request.origin and not request.origin.bound_at
         is_ahead = is_from_client and born_at > max(arrived_at, self.horizon or 0) + AHEAD_S
+        is_ahead = is_ahead and not self._is_true_resume(request)
         if self.horizon is None:
             if is_ahead or born_at < arrived_at - RECENT_S:
                 return False

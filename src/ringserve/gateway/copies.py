@@ -46,24 +46,35 @@ def checked(scope: Scope, returned: str) -> bytes:
 
 
 class Copy:
-    def __init__(self, scope: Scope, clients: bytes, transcript: bytearray) -> None:
-        """`clients` is the transcript that the client has, and `transcript` is the draft's own."""
+    """It keeps only what the client lacks, since log probabilities make a transcript large."""
+
+    def __init__(self, scope: Scope, clients: bytes) -> None:
+        """`clients` is the transcript that the client has."""
         self._cipher = scope.cipher()
-        self._transcript = transcript
         self._checked = clients
         self._client_bytes = len(clients)
+        self._answer_bytes = 0
+        self._new = bytearray()
+
+    def add(self, entry: bytes) -> None:
+        """Take the answer's next token, as a transcript has it."""
+        start = self._answer_bytes
+        self._answer_bytes += len(entry)
+        if self._checked and not self._checked.startswith(entry, start):
+            self._checked = b""
+        if self._answer_bytes <= MAX_TRANSCRIPT_BYTES:
+            self._new += entry[max(0, self._client_bytes - start) :]
 
     def take_if_ahead(self) -> bytes:
         """Return the client's transcript if it extends the ring's, and forget it in any case."""
         clients, self._checked = self._checked, b""
-        is_ahead = len(clients) > len(self._transcript) and clients.startswith(self._transcript)
-        return clients if is_ahead else b""
+        return clients if len(clients) > self._answer_bytes else b""
 
     def comment(self) -> bytes:
         """The line that brings the client's copy up to date, if enough of the answer is new."""
-        start, end = self._client_bytes, len(self._transcript)
-        if not start + PIECE_BYTES <= end <= MAX_TRANSCRIPT_BYTES:
+        if len(self._new) < PIECE_BYTES:
             return b""
-        self._client_bytes = end
-        piece = self._cipher.encrypt(self._transcript[start:], [b"%d" % start])
+        piece = self._cipher.encrypt(self._new, [b"%d" % self._client_bytes])
+        self._client_bytes += len(self._new)
+        self._new.clear()
         return b": copy %b\n" % b64encode(piece)

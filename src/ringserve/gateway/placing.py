@@ -9,6 +9,7 @@
 
 import math
 from collections.abc import Hashable
+from functools import partial
 from random import Random
 
 from ringserve.gateway.allowances import held_elsewhere
@@ -24,7 +25,7 @@ from ringserve.gateway.pacing import Pacing
 from ringserve.gateway.questions import Questions
 from ringserve.gateway.releases import Releases
 from ringserve.gateway.requests import Draft, KeyState, Request, opening
-from ringserve.gateway.resuming import holder, is_true_resume, mark_of
+from ringserve.gateway.resuming import awaits_holder, holder, is_true_resume, mark_of
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.gateway.roster import Roster, usage_of
 from ringserve.gateway.routing import Router
@@ -60,7 +61,7 @@ class Placer:
         self._tally = tally
         self._random = random
         self._out = out
-        self.births = Births()
+        self.births = Births(partial(is_true_resume, rings))
         self.roster = Roster(Questions(self.births, random, out), tally, out)
         self.pacing = Pacing(out)
         self._backlog = Backlog(rings)
@@ -170,7 +171,9 @@ class Placer:
         # Safeguard: a gateway's lease ends
         if request.arrived_at >= self._rings.lease_until:
             return None
-        ring = holder(self._rings, request) or self._router.choose(now, request)
+        if awaits_holder(now, request):
+            return None
+        ring = holder(now, self._rings, request) or self._router.choose(now, request)
         return None if ring and request.ring and ring.may_share_the_pause_of(request.ring) else ring
 
     def _line_of(self, now: float, request: Request) -> Hashable:
@@ -211,7 +214,7 @@ class Placer:
         prompt = self._prompt(now, request, chosen.generation) if is_sealed else None
         if prompt is None:
             return State.TOKENIZING
-        ring = holder(self._rings, request) or self._releases.ring_for(now, request, chosen)
+        ring = holder(now, self._rings, request) or self._releases.ring_for(now, request, chosen)
         if ring is None:
             return request.await_room(now)
         if self.pacing.must_wait(ring.head, request.arrival.client):
@@ -226,7 +229,7 @@ class Placer:
             return self._try_ring(now, request, chosen)
         self._open(now, request, ring, self._draft_on(ring, request, prompt))
         self._releases.count(ring, request)
-        return State.RUNNING
+        return State.RUNNING if ring.healthy else State.NEEDS_RING
 
     def _is_granted(self, now: float, request: Request, generation: Generation) -> bool:
         """False if flex work must wait for its tenant's rate. Any other obstacle is raised."""
@@ -341,16 +344,16 @@ class Placer:
             arrival = request.arrival
             if arrival.ask.event_ids and not prompt.options.logprobs:
                 draft.transcript = bytearray()
-                if arrival.keeps_copy:
-                    scope = self._rings.cluster_id, arrival.tenant, request.id, ring.id.load_id
-                    draft.copy = Copy(Scope(*scope), arrival.copy, draft.transcript)
+            if arrival.ask.event_ids and arrival.keeps_copy:
+                scope = self._rings.cluster_id, arrival.tenant, request.id, ring.id.load_id
+                draft.copy = Copy(Scope(*scope), arrival.copy)
         return draft
 
     def _open(self, now: float, request: Request, ring: RingView, draft: Draft) -> None:
         client = request.arrival.client
         if request.cached_on and not request.cached_on.healthy:
             request.cached_on.fled[client] = request.made
-        is_holder = ring is holder(self._rings, request)
+        is_holder = ring is holder(now, self._rings, request)
         if not (request.session or is_true_resume(self._rings, request)):
             request.counted_tokens = request.rows
             self.roster.rates.count(request.arrival.tenant, request.grant, request.rows)

@@ -189,6 +189,8 @@ class Request:
     """The ring that has kept the place of the stream which this resumes."""
     resumed: bool = False
     """It has lost a session or waited for a ring, so the next ring may not refuse it for load."""
+    lost_ring: bool = False
+    """See `Open`."""
     held: bool = False
     """It found no ring when it arrived."""
     room_due_at: float = math.inf
@@ -433,6 +435,7 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
         later_turn=request.conversation.earlier_rows > 0,
         resumed=request.resumed,
         client_resumes=request.arrival.keeps_copy or request.arrival.position is not None,
+        lost_ring=request.lost_ring,
         flex=request.is_flex,
         waited_s=max(0, now - request.token_at),
         queued_s=0 if request.has_started else request.queued_s,

@@ -1,7 +1,9 @@
 """Finds the head that may still hold a stream which its client has resumed.
 
 That head is asked first, even if its ring takes no resends any more, since the answer runs there
-already. If it holds nothing, the request is routed as any resend is, and computed again.
+already. So is the head of a broken ring, while it speaks: another ring then replays the stream
+from its transcript. If it holds nothing, the request is routed as any resend is, and computed
+again.
 """
 
 from hashlib import blake2b
@@ -10,10 +12,13 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from ringserve.gateway.requests import Draft, Request
-from ringserve.gateway.rings import Rings, RingView
+from ringserve.gateway.rings import GOES_ON_S, Rings, RingView
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.sessions import HOLD_S
+
+REPLY_S = 0.5
+"""How long the head of a broken ring has to hand a stream over."""
 
 
 def mark_of(rings: Rings, ring: RingId, request: Request) -> int:
@@ -22,7 +27,7 @@ def mark_of(rings: Rings, ring: RingId, request: Request) -> int:
     return int.from_bytes(blake2b(fact, digest_size=4).digest())
 
 
-def holder(rings: Rings, request: Request) -> RingView | None:
+def holder(now: float, rings: Rings, request: Request) -> RingView | None:
     position = request.arrival.position
     if position is None or request.session:  # Only its first session may be a `Resume`.
         return None
@@ -30,7 +35,12 @@ def holder(rings: Rings, request: Request) -> RingView | None:
     if generation is None or generation.load.load_id != position.completion.load_id:
         return None
     named = (view for view in generation.rings if mark_of(rings, view.id, request) == position.ring)
-    return next(filter(_can_resume, named), None)
+    return next((view for view in named if _can_resume(now, view)), None)
+
+
+def awaits_holder(now: float, request: Request) -> bool:
+    has_asked = request.arrival.position and request.ring and request.attempts == 1
+    return bool(has_asked) and not request.made and now < request.offered_at + REPLY_S
 
 
 def is_true_resume(rings: Rings, request: Request) -> bool:
@@ -69,7 +79,8 @@ def catches_up(request: Request, draft: Draft) -> bool:
     return request.made == position.end and bool(position.events or not draft.finish)
 
 
-def _can_resume(view: RingView) -> bool:
+def _can_resume(now: float, view: RingView) -> bool:
     generation = view.generation
-    is_up = view.healthy and view.state >= RingState.SERVING and generation.tokenizer is not None
+    speaks = view.healthy or now < view.reported_at + GOES_ON_S
+    is_up = speaks and view.state >= RingState.SERVING and generation.tokenizer is not None
     return is_up and not generation.rejected

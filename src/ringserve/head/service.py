@@ -144,6 +144,9 @@ class Service:
         if is_back:
             cuts.seated(asked.tenant, asked.request)
             session.hasten(min(session.priority, Priority.PREEMPTED))
+        if asked.lost_ring:
+            session.hasten(Priority.REPLAY)
+        session.is_under_way |= is_back or asked.lost_ring
         return True
 
     def _is_back(self, request: Open) -> bool:

@@ -158,7 +158,7 @@ class Session(Whole):
         self.seats = 1
         """What it counts as in the limits on sessions: itself, and the choices that await it."""
         self.is_under_way = False
-        """Another session of its request has begun."""
+        """Another session of its request has begun, so no wait gets it refused."""
         self.lender: Session | None = None
         self.lent_rows = 0
         """Another prompt runs so many of its rows, until it starts. See `lending`."""

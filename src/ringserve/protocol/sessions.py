@@ -127,6 +127,8 @@ class Open(Struct, frozen=True, tag=True):
     """For how long it has waited to start in earlier sessions, on rings that were working."""
     elsewhere: Holdings = Holdings()
     """The tenant's ordinary sessions under this ring's heads on other hosts."""
+    lost_ring: bool = False
+    """It resumes a stream that lost its ring with its gateway, and so is as urgent as a replay."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
