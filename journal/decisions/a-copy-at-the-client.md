@@ -46,7 +46,7 @@ A token adds 23 bytes to the stream, beside about 350, and under 3 µs to the ga
 
 ## Not done
 
-- Streams with log probabilities get no copy, since gateways keep no transcript of them.
+- Streams with log probabilities got no copy, since gateways keep no transcript of them. [They do now](pauses-in-a-cell.md#a-ring-and-a-gateway-together).
 - Heads still hold streams. With copies, a lost gateway's streams could be replayed from the prefix cache, and `head/holding.py` could go.
   But a client that sends only `Last-Event-ID` would then wait 13 s again, and drains ask the heads whether a stream may come back.
 - Two neighbouring bugs stay open, since no simple rule ends them. [A cut stream's place](../bugs/admission/cut-stream-loses-its-place.md) is taken before anything shows that its

@@ -17,6 +17,8 @@ A head reports how long its heartbeats have been missing. A gateway leaves a rin
 
 A stream that has had no token from its new ring returns to its cache if the old one wakes. Replays take the ring with the fewest rows of other replays, and ties fall by the request's nonce.
 
+[The first limit was later narrowed](pauses-in-a-cell.md#noticing), since real gateways learnt their own delays as pauses.
+
 ## Figures
 
 `bench/light_cell.py`, 32 rings and 16 gateways at 3,200 tokens/s offered, one run each. The head was an early version of the self-clocked one.
