@@ -11,6 +11,8 @@ head counts an older one's flex work, or both would pause theirs at once, again 
 
 from collections import defaultdict
 
+from msgspec.structs import replace
+
 from ringserve.gateway.instructions import Instruction, ToHead
 from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import Rings, RingView
@@ -22,8 +24,11 @@ RECOUNT_S = 1.0
 
 
 def _under_other_heads(rings: Rings, ring: RingView) -> list[RingView]:
-    views = (view for each in rings.of(ring.generation.model) for view in each.rings)
-    return [view for view in views if view.id.ring == ring.id.ring and view.head != ring.head]
+    """Every report asks, so this looks the ring up and walks no other."""
+    in_force = [each.load.ring_id(ring.id.ring) for each in rings.of(ring.generation.model)]
+    outgoing = [replace(each, placement=each.placement - 1) for each in in_force]
+    views = map(rings.views.get, in_force + outgoing)
+    return [view for view in views if view and view.head != ring.head]
 
 
 def _holdings(request: Request) -> Holdings:
