@@ -20,6 +20,8 @@ class MachineMeter:
     def shares(self) -> dict[str, float]:
         """`steal` is the time that a virtual machine's own host withheld."""
         total, idle, steal = (b - a for a, b in zip(self._before, self._seconds(), strict=True))
+        if not total:  # The kernel counts in ticks, and none may have passed.
+            return {"steal": 0, "busy": 0}
         return {"steal": steal / total, "busy": (total - idle - steal) / total}
 
     def _seconds(self) -> tuple[float, float, float]:
@@ -67,7 +69,7 @@ class Meter:
     def _read(self, value: Callable[[psutil.Process], T]) -> dict[tuple[str, int], T]:
         # One pass, because `Process.children` lists every process each time it is called.
         children = defaultdict(list)
-        for process in psutil.process_iter(["ppid"]):
+        for process in psutil.process_iter(["ppid"]) if self._nodes else ():
             children[process.info["ppid"]].append(process.pid)
         family: list[tuple[str, int]] = [(node.role, node.process.pid) for node in self._nodes]
         family += [("stage", each.pid) for node in self._nodes for each in node.inherited]

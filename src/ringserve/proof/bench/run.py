@@ -263,8 +263,7 @@ class Run:
     def _meter_window(self) -> None:
         network = self._target.cluster.machines
         self._wait_for(0)
-        meter = Meter(self._nodes)
-        machine = MachineMeter()
+        machine, meter = MachineMeter(), Meter(self._nodes)  # The second takes a while.
         links = hosts.LinkMeter(network, self._hosts) if network else None
         if self._nodes and self._settings.workload == "overload":
             self._cluster["memory_before_mib"] = meter.memory_mib()
