@@ -4,9 +4,7 @@ import os
 from unittest.mock import Mock
 
 import pytest
-from msgspec.structs import replace
 
-from ringserve.protocol.handshake import Identity
 from ringserve.protocol.operator import Done, Forget, Replace, Settled, Unload, Unloaded, Wait
 from ringserve.system.linux import machine_id
 from tests.loader.scenes import pass_hours
@@ -100,13 +98,12 @@ def test_a_gateway_s_clone_does_not_confirm_for_the_machine_that_it_was_copied_f
 def test_a_clone_behind_the_same_address_does_not_confirm_for_its_original(machine):
     """A reboot leaves no lease to wait out, and nor does a return to an earlier release."""
     world = World("h1 h2")
-    hello = world.hello
 
     def start_on(name, incarnation):
-        world.hello = lambda node: replace(hello(node), machine=name * (node.role == "gateway"))
         world.set_up(False, "g1")
         world.run(4)
         world.nodes["g1"] = Node("gateway", "g1", world["g1"].known, incarnation=incarnation)
+        world["g1"].machine = name
 
     start_on("first", 2)
     world.load(ON_H1)
@@ -117,8 +114,8 @@ def test_a_clone_behind_the_same_address_does_not_confirm_for_its_original(machi
     assert machine != "clone" or "g1 (its former machine" in why(result)
 
 
-def test_a_gateway_tells_its_loader_which_machine_it_is(monkeypatch):
-    said = Identity(Mock(), "gateway", "g1").hello("control").machine
+def test_a_machine_s_id_lasts_and_a_clone_with_its_own_name_has_another(monkeypatch):
+    said = machine_id()
     assert said == machine_id.__wrapped__()
     monkeypatch.setattr(os, "uname", lambda: Mock(nodename="a clone"))
     assert said != machine_id.__wrapped__()

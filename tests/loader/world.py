@@ -50,6 +50,7 @@ class Node:
     incarnation: int = 1
     port: int = 1
     source: str = "10.0.0.1"
+    machine: str = ""
     said: tuple = ()
     unread: list = field(default_factory=list)
     """What reached its socket while it was paused."""
@@ -343,7 +344,7 @@ class World:
             self._join(node)
 
     def _join(self, node):
-        join = control.Join(f"{node.name}:{node.port}", node.known, node.mark)
+        join = control.Join(f"{node.name}:{node.port}", node.known, node.mark, node.machine)
         self.core.node_said(self.now, node.link, join)
 
     def _speak(self, node):

@@ -78,6 +78,7 @@ from ringserve.protocol.weights import Shares
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import LOOK_S, keep_reading
+from ringserve.system.linux import machine_id
 from ringserve.usage.reporter import REAL_DISK, Reporter
 from ringserve.weights.courier import Courier
 
@@ -300,6 +301,8 @@ class Shell:
             case Fail():
                 self._site.fail(instruction)
             case ToLoader(message):
+                if isinstance(message, Join):
+                    message = replace(message, machine=machine_id())
                 if isinstance(message, GatewayStatus):
                     message = replace(message, fetching=self._settings.courier.stock.status)
                     self._memos.note(self._core.rings.in_force)

@@ -444,7 +444,7 @@ class Loader:
         # A new machine may take over a name in DNS too, and so have the same address.
         moved = journal.state.roster(node.role).get(node.name) != join.address
         source = journal.state.sources.get(key, "")
-        machine, earlier_machine = node.hello.machine, journal.state.machines.get(node.name, "")
+        machine, earlier_machine = join.machine, journal.state.machines.get(node.name, "")
         is_news = moved or source != node.source or machine not in ("", earlier_machine)
         if node.role == "gateway" and is_news:
             self._new_names.add(node.name)

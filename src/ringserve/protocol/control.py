@@ -152,6 +152,8 @@ class Join(Struct, frozen=True, tag=True):
     known: Assignment | None
     """The newest assignment that it has, with every tombstone that it has learnt since."""
     mark: Mark | None = None
+    machine: str = ""
+    """A gateway's `linux.machine_id`, since machines behind one NAT dial from the same address."""
 
 
 class StageStatus(Struct, frozen=True):

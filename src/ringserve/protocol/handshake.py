@@ -16,7 +16,6 @@ import msgspec
 from ringserve import __version__
 from ringserve.protocol.cluster import Cluster, Role
 from ringserve.system.errors import RingserveError
-from ringserve.system.linux import machine_id
 
 WIRE_VERSION = 9
 """Nodes refuse any other. It stays while messages only grow, which `tests/upgrade` checks."""
@@ -104,8 +103,6 @@ class Hello(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
     """This is such a connection."""
     is_sole: bool = False
     """A loader whose store no other can share, so that its address will lead to no successor."""
-    machine: str = ""
-    """A gateway's `linux.machine_id`, since machines behind one NAT dial from the same address."""
 
     @property
     def probes(self) -> bool:
@@ -148,7 +145,6 @@ class Identity:
             self.incarnation,
             purpose,
             is_sole=self.is_sole,
-            machine=machine_id() if (self.role, purpose) == ("gateway", "control") else "",
         )
 
     def check(self, peer: Hello | Rejected, certificate: Any, *, dialled: Purpose | None) -> Hello:

@@ -180,7 +180,7 @@ class NodeJoined(Struct, frozen=True, tag=True):
     unseals: bool = False
     """It is a gateway of another release, so the live canaries may give out ids with no seal."""
     machine: str = ""
-    """See `Hello.machine`."""
+    """See `Join.machine`."""
 
 
 class NodeLeft(Struct, frozen=True, tag=True):

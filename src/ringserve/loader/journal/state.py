@@ -88,7 +88,7 @@ class State(Struct):
     runs_joined_at: dict[int, int] = {}
     """The entry that first noted each run."""
     machines: dict[str, str] = {}
-    """The last `Hello.machine` of each gateway that has given one."""
+    """The last `Join.machine` of each gateway that has given one."""
 
     @property
     def term(self) -> int:
