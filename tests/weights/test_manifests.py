@@ -112,6 +112,15 @@ def test_a_file_that_changes_under_the_same_size_and_validator_is_noticed(
         read_plan(path, None, after(first))
 
 
+def test_an_older_manifest_beside_new_weights_is_refused_at_a_used_url(tmp_path, web, plan):
+    older, last = (publish(release(tmp_path / f"v{seed}", seed)).pin for seed in (1, 2))
+    web.folder = tmp_path / "v1"
+    tune(web.folder, older, whole=False, at=LONG_AGO + 1)
+    loaded = {web.url: last.inventory, older.inventory.digest(): older.inventory}
+    with pytest.raises(PlanError, match=f"{SHARD} has changed since"):
+        read_plan(plan(web.url), None, loaded.get)
+
+
 def test_a_generation_with_no_validators_vouches_for_no_file(tmp_path, web, plan):
     made = publish(folder := release(tmp_path / "v1"))
     (folder / MANIFEST).write_text(old := as_written_by("0.10.0", made))

@@ -10,6 +10,7 @@ The same mistake had a likelier form: a release's folder was copied with its man
 **Cause.** Nodes check only the bytes that they fetch, and they had them all. The command read a file only if its validator differed from that of the same URL's last load.
 
 **Fix.** A web server's validator is no longer trusted under a manifest that the cluster has loaded, from that URL or from anywhere else. Each file is then read and hashed, unless its ETag is its hash.
+The first version looked elsewhere only for a new URL, and a tester, a model, published an older manifest at a used one.
 A bucket changes an ETag with every write, so its validators still count. An amendment keeps its weights by definition, so it reads only what it did before.
 
 Samples of each tensor, and distrusting only times that are all equal, would read less. Each misses a case, and [no design](model-is-read-again.md) that leaves a tensor unread can be right.

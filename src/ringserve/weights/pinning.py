@@ -153,8 +153,8 @@ def _pin_url(written: Plan, given: Path | None, earlier: Earlier, *, amends: boo
             with suppress(MissingError, RefusedError):  # Either is an answer.
                 Source(written.model, probing=True).peek(CONFIG)
         source, before = Source(written.model, patience_s), earlier(url)
-        if not (before or amends):  # The manifest may have been copied with another release.
-            before = earlier(found.inventory.digest())
+        if not amends and (not before or found.inventory.differing(before)):
+            before = earlier(found.inventory.digest()) or before  # It may be an old one, copied.
         whole = compare(source, found, name, before, trusts_validators=amends or source.is_bucket)
     # Whoever publishes a model names its bytes, but no folder or other URL for nodes to read.
     inventory = replace(found.inventory, whole=whole, copy="", hub="")
