@@ -3,9 +3,11 @@
 from random import Random
 
 import pytest
+from msgspec.json import encode
 
 from ringserve.backends.answer import Finish
 from ringserve.backends.features import THINK, THOUGHT
+from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.events import Arguments, Content, End, joined
 from ringserve.gateway.api.reading import Reader, Style
 from ringserve.gateway.api.thinking import Thinking
@@ -23,7 +25,7 @@ WITH_TOOLS = Style(HIDDEN.thinking, Calling("hermes", frozenset("f")))
         ("<think>a</think>One.<think>b</think>Two.", "One.Two."),
         ("<think>a</think>\n<think>\nb\n</think>\n\n12", "12"),
         ("Sure.\n<think>b `</think>\n\nOne.<think>c</think>\nTwo.", "Sure.\nOne.\nTwo."),
-        ("`a` <think> b<think>c<think>d</think>e</think>", "`a` <think> be</think>"),
+        ("a <think> b<think>c<think>d</think>e</think>", "a <think> be</think>"),
         (f"One.<think>b {CALLS['hermes']}</think>Two.", "One.Two."),
     ],
 )
@@ -40,6 +42,9 @@ def test_a_second_block_of_thinking_is_hidden_too(text, content):
         'As in <think>why</think>, or "<think>why</think>".',
         "One.<think>A tag that is never closed.",
         "It ends in <think>",
+        "``<think>why</think>``",
+        "````md\n```\n<think>\nwhy\n</think>\n```\n````",
+        "~~~\n<think>\nwhy\n</think>\n~~~",
     ],
 )
 def test_tags_that_an_answer_shows_stay_text(text):
@@ -84,3 +89,19 @@ def test_log_probabilities_spell_only_what_is_sent(tmp_path, max_tokens):
     spelled = b"".join(bytes(each["bytes"]) for each in found["logprobs"]["content"])
     content = "Oné23<!" if max_tokens == 60 else "Oné"
     assert spelled.decode() == found["message"]["content"] == content
+
+
+@pytest.mark.parametrize(
+    ("endpoint", "more", "hides"),
+    [
+        ("chat", {"include_reasoning": False}, True),
+        ("chat", {"include_reasoning": False, "continue_final_message": True}, False),
+        ("chat", {}, False),
+        ("messages", {"thinking": {"type": "adaptive", "display": "omitted"}}, True),
+        ("messages", {}, False),
+    ],
+)
+def test_only_a_request_whose_text_can_differ_from_0_14_0_s_has_a_new_hash(endpoint, more, hides):
+    chat = [*HI, say("assistant", "```")] if "continue_final_message" in more else HI
+    ask = APIS[endpoint].parse(encode({"messages": chat, "max_tokens": 9} | more))
+    assert (b"hides_later_thinking" in encode(ask.extras)) == hides

@@ -1,7 +1,7 @@
 """Leaves out the blocks of thinking that come after an answer's start, if thinking is hidden.
 
 Such a block has the same tokens as an answer that shows the tags. So the tags stay text wherever
-anything suggests that: the chat itself spells one, they are in Markdown's code, the opening tag
+anything suggests that: the chat itself spells one, any of Markdown's code has come, the opening tag
 stands as a word or a quotation would, or the model ends its answer without closing it.
 """
 
@@ -10,17 +10,17 @@ from ringserve.gateway.api.thinking import BREAKS, Thinking, start_of
 
 Stretch = tuple[str, bool]
 """Some text, and whether it is sent."""
-_BEFORE_A_WORD = " \t\"'(*"
+_BEFORE_A_WORD = " \t\"'(*>"
 
 
 class LaterThinking:
-    __slots__ = ("_in_code", "_is_open", "_last", "_tags", "_trims", "held")
+    __slots__ = ("_has_code", "_is_open", "_last", "_tags", "_trims", "held")
 
     def __init__(self, thinking: Thinking) -> None:
         self._tags = thinking.tags
-        self._in_code = self._is_open = self._trims = False
+        self._has_code = self._is_open = self._trims = False
         self._last = "\n"
-        """The last character that was sent."""
+        """The last two characters that were sent."""
         self.held = ""
         """A block that has not closed, or what may be its opening tag."""
 
@@ -42,7 +42,7 @@ class LaterThinking:
                     break
                 end += len(closer)
                 settled.append((text[:end], False))
-                text, self._is_open, self._trims = text[end:], False, self._last in BREAKS
+                text, self._is_open, self._trims = text[end:], False, self._last[-1] in BREAKS
             elif self._trims:  # A block on lines of its own takes them with it.
                 rest = text.lstrip(BREAKS)
                 settled.append((text.removesuffix(rest), False))
@@ -55,7 +55,7 @@ class LaterThinking:
                     text = tag
                     break
                 settled.append(self._said(before))
-                is_shown = self._in_code or self._last in _BEFORE_A_WORD
+                is_shown = self._has_code or self._last[-1] in _BEFORE_A_WORD
                 self._is_open = not is_shown and (after[0].isalnum() or after[0] in BREAKS)
                 if not self._is_open:
                     settled.append(self._said(tag))
@@ -70,6 +70,7 @@ class LaterThinking:
 
     def _said(self, text: str) -> Stretch:
         if text:
-            self._in_code ^= bool(text.count("`") % 2)
-            self._last = text[-1]
+            recent = self._last + text
+            self._has_code |= "`" in text or "~~~" in recent
+            self._last = recent[-2:]
         return text, True

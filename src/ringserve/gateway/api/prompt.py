@@ -294,16 +294,13 @@ def _plain_prompt(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: 
             begun = extras.begun, extras.chat.begun_thought if extras.chat else ""
             thinking = thinking_after(tokens, tokenizer.features, extras.thinking, *begun)
         if thinking.shown == "hidden":
-            thinking = replace(thinking, keeps_later=_keeps_later_blocks(ask, thinking))
+            keeps_later = not extras.hides_later_thinking or _spells_a_tag(ask, thinking)
+            thinking = replace(thinking, keeps_later=keeps_later)
     return Prompt(tokens, options, drawn, Style(thinking), ask.endpoint)
 
 
-def _keeps_later_blocks(ask: Ask, thinking: Thinking) -> bool:
-    """Whether the chat spells a tag, or its client has not chosen to hide thinking."""
-    chat = ask.extras.chat
-    if ask.endpoint == "messages" and not (chat and chat.effort):
-        return True
-    said = encode(chat or ask.messages)
+def _spells_a_tag(ask: Ask, thinking: Thinking) -> bool:
+    said = encode(ask.extras.chat or ask.messages)
     return any(tag.encode() in said for tag in thinking.tags)
 
 
