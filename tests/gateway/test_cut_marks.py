@@ -39,6 +39,8 @@ def test_only_a_python_client_behind_a_proxy_gets_gzip_and_only_if_it_accepts_th
 
     assert mark(DIRECT) == mark({b"accept-encoding": b"gzip"}) == CutMark()
     assert mark(PYTHON).in_gzip and mark(DIRECT | {b"x-forwarded-for": b"::1"}).in_gzip
+    assert mark({b"connection": b"keep-alive"} | PYTHON).in_gzip
+    assert mark(PYTHON | {b"x-stainless-raw-response": b"stream"}) == CutMark(in_gzip=True)
     for accepted in (b"identity", b"gzip;q=0", b""):
         plain = mark(PYTHON | {b"accept-encoding": accepted})
         assert plain.start and not plain.in_gzip
@@ -51,6 +53,13 @@ def test_a_whole_stream_in_gzip_reads_as_any_other(served):
         chunks = client.chat.completions.create(**ask, max_tokens=6, stream=True)
         assert chunks.response.headers["Content-Encoding"] == "gzip"
         assert "".join(each.choices[0].delta.content for each in chunks) == ANSWER
+        with client.chat.completions.with_streaming_response.create(
+            **ask, max_tokens=6, stream=True
+        ) as raw:
+            assert "".join(piece.decode() for piece in raw.iter_bytes()).endswith("[DONE]\n\n")
+    with openai.OpenAI(base_url=f"{url}/v1", api_key="k") as client:
+        direct = client.chat.completions.create(**ask, max_tokens=6, stream=True)
+        assert list(direct) and "Content-Encoding" not in direct.response.headers
     with anthropic.Anthropic(base_url=url, api_key="k", **options) as client:
         events = client.messages.create(**ask, max_tokens=6, stream=True)
         assert [each.type for each in events][-1] == "message_stop"

@@ -11,7 +11,8 @@ when the inner one speaks 1.1 to the gateway.
 **Cause.** A mark is a state of the client's parser, and each event must pass through other states.
 
 **Fix.** A content coding has its own end, and every proxy leaves it alone. `httpx2` raises on gzip that lacks its trailer, so a Python client behind any proxy now gets its stream as
-uncompressed gzip, if it accepts that. A request counts as direct only if it has the client's own `Connection: keep-alive`, and no `X-Forwarded-For`.
+uncompressed gzip, if it accepts that. A request counts as direct only if it has the client's own `Connection: keep-alive`, in its usual place, and no `X-Forwarded-For`.
+The first version ignored the place, and a tester, a model, hid a cut with an nginx that sets that same header. A proxy that keeps the header where it was, and names no client, still passes for none.
 The mark stays inside the gzip, since `httpx` 0.29, which older releases of the clients use, does not check the trailer.
 
 **Why no fix is possible for the rest.** The gateway chooses only the headers and the body, and such a proxy turns any prefix of the body into a clean end.

@@ -133,7 +133,7 @@ class Reply:
             needs_name = self.arrival.ask.endpoint == "messages"
             mark = cut_mark(asked.headers, http_1_0=asked.http_1_0, needs_name=needs_name)
             headers = EVENTS + (_names(name, self.label) if name else b"")
-            if mark.start:
+            if mark.start or mark.in_gzip:
                 self._marker = Marker(mark)
                 self.connection.begin_response(headers + self._marker.headers)
                 self.connection.stream(self._marked(b""))  # The first event may be held back.
