@@ -308,6 +308,23 @@ def test_a_crash_at_any_write_of_a_commit_costs_no_rebuild(tmp_path, monkeypatch
     assert found == [BEFORE] * (len(found) - 1) + [AFTER]
 
 
+def test_a_crash_before_a_new_cache_s_first_page_costs_no_rebuild(tmp_path, monkeypatch):
+    (live := tmp_path / "live").mkdir()
+    write = sql_sums._File.xWrite
+
+    def crash(*what):
+        if not (tmp_path / "crashed").exists():
+            shutil.copytree(live, tmp_path / "crashed")
+        write(*what)
+
+    monkeypatch.setattr(sql_sums._File, "xWrite", crash)
+    with closing(CacheFile(live, "c")) as file, file.transaction():
+        file.execute("CREATE TABLE t (n)")
+    for _ in range(2):
+        with closing(CacheFile(tmp_path / "crashed", "c")) as file, file.transaction():
+            assert not file.has_table("t")
+
+
 @pytest.mark.parametrize("spills", [False, True])
 def test_a_crash_in_mid_commit_and_a_damaged_journal_give_no_wrong_cache(
     tmp_path, monkeypatch, spills

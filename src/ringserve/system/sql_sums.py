@@ -199,7 +199,7 @@ def _layer() -> apsw.VFS:
 def connect(path: Path) -> apsw.Connection:
     _layer()
     with closing(_Journal(path)) as journal:
-        if not sums_of(path).exists():
+        if not path.stat().st_size:  # SQLite deletes an empty file's journal.
             journal.seal(0)
         journal.verify()
     return apsw.Connection(str(path.absolute()), vfs=NAME)
