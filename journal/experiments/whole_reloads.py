@@ -169,6 +169,14 @@ def play(case):
             f"placed {times['placed'] - at:.1f} served {times['served'] - at:.1f} "
             f"retired {[round(each - at) for each in retired]} {score(at, retired[-1] + AFTER_S)}"
         )
+    for last in cell.times.get(2, {}).get("retired", [])[-2:]:
+        ended = (each for each in cell.requests if last - 3 < each.end <= last)
+        each = max(ended, key=lambda each: each.end - each.due)
+        gap_ms = 1000 * (each.last - each.first) / each.tokens
+        lines.append(
+            f"longest near the end: sent at {each.due - began:.0f} s, {each.prompt_tokens} rows, "
+            f"first token at {each.first - began:.0f} s, {each.tokens} tokens of {gap_ms:.0f} ms"
+        )
     replays = sum(each.core.tally.replays for each in cell.gateways)
     lines.append(f"first 200 s: {score(began, began + 200).partition(' by')[0]}; {replays} replays")
     print(f"seed {cell.args.seed} {case}", *lines, sep="\n   ", flush=True)

@@ -80,6 +80,16 @@ def test_a_lone_busy_ring_gives_its_conversations_all_the_time_there_is(rings, g
     assert goes_to(rig, 1000, max_tokens=400) == generation
 
 
+def test_a_history_is_not_long_just_because_the_ring_that_would_read_it_is_slow():
+    rig = Rig(load(1, a=SERVING))
+    turn(rig, 3000)
+    rig.report(1, "a", running=1, tokens_left=300)
+    rig.assign(load(1, a=DRAINING), load(2, a=SERVING, b=SERVING))
+    rig.report(2, "a", rows_per_s=1000, **BUSY)
+    rig.report(2, "b", strain=3, **BUSY)
+    assert goes_to(rig, 3000, max_tokens=400) == 2
+
+
 def test_while_memory_is_short_no_turn_prolongs_the_drain_and_none_waits_for_it():
     rig = placing()
     for words in 3000, 3001, 3002:

@@ -168,7 +168,9 @@ def _likely_tokens(request: Request, rows: int, ring: RingView) -> float:
 
 def _prolongs_in_vain(request: Request, rows: int, old: RingView, new: RingView) -> bool:
     """Whether the steps that its answer would add to the drain cost more than its history does."""
-    limits, reading_s = new.generation.limits, new.seconds_for(rows)
+    # One ring's bad moment must not prolong a whole cell's reload, so the quickest one counts.
+    reading_s = min(each.seconds_for(rows) for each in (new, *new.generation.rings))
+    limits = new.generation.limits
     is_lone_and_busy = len(new.generation.ring_names) == 1 and new.report.capacity_used > BUSY
     if is_lone_and_busy or reading_s > limits.first_token_s:  # Others would be late for it.
         return False
