@@ -90,6 +90,18 @@ def test_a_history_is_not_long_just_because_the_ring_that_would_read_it_is_slow(
     assert goes_to(rig, 3000, max_tokens=400) == 2
 
 
+def test_turns_that_wait_in_the_old_ring_s_queue_give_later_ones_no_more_time():
+    rig = placing(load(2, a=PLACING, drain_s=None))
+    for words in 1000, 1001:
+        turn(rig, words)
+    rig.report(1, "a", running=1, tokens_left=800)
+    rig.report(2, "a", **BUSY)
+    rig.assign(load(1, a=DRAINING, drain_s=None), load(2, a=SERVING, drain_s=None))
+    assert goes_to(rig, 1000, max_tokens=700) == 1
+    rig.wait(70)
+    assert goes_to(rig, 1001, max_tokens=700) == 2
+
+
 def test_while_memory_is_short_no_turn_prolongs_the_drain_and_none_waits_for_it():
     rig = placing()
     for words in 3000, 3001, 3002:

@@ -62,7 +62,7 @@ class Drains:
         is_in_the_way = any(not (each.begun or each.is_canary) for each in self._newer(old))
         if (is_in_the_way or (is_short and is_cheap)) and not self.fits_in_drain(now, request, old):
             return False
-        if _prolongs_in_vain(request, home.rows, old, new):
+        if _prolongs_in_vain(now, request, home.rows, old, new):
             return False
         return not _has_room(home.rows, old, new)
 
@@ -166,7 +166,9 @@ def _likely_tokens(request: Request, rows: int, ring: RingView) -> float:
     return min(ask.max_tokens or math.inf, max(observed, _least_tokens(ask)))
 
 
-def _prolongs_in_vain(request: Request, rows: int, old: RingView, new: RingView) -> bool:
+def _prolongs_in_vain(
+    now: float, request: Request, rows: int, old: RingView, new: RingView
+) -> bool:
     """Whether the steps that its answer would add to the drain cost more than its history does."""
     # One ring's bad moment must not prolong a whole cell's reload, so the quickest one counts.
     reading_s = min(each.seconds_for(rows) for each in (new, *new.generation.rings))
@@ -176,7 +178,10 @@ def _prolongs_in_vain(request: Request, rows: int, old: RingView, new: RingView)
         return False
     tokens = _likely_tokens(request, rows, old) + _tokens_until_start(old)
     worth_steps = reading_s / (STEP_SHARE * limits.token_gap_s)
-    return 0 < old.report.tokens_left < tokens - worth_steps < math.inf
+    # Turns that wait in a queue could otherwise each make room for the next, without end.
+    due_at = max(old.ends_by, old.draining_since + LONG_ANSWER_S)
+    left = min(old.report.tokens_left, (due_at - now) / old.slow_gap_s)
+    return old.report.tokens_left > 0 and left < tokens - worth_steps < math.inf
 
 
 def _least_tokens(ask: Ask) -> int:
