@@ -13,6 +13,7 @@ A case is a scene, any of the words below, and its loads in tokens/s (clients fo
     pool300      one more tenant has so many closed loops. `flex20` is the same for flex work
     slow5        one stage is so many times slower. With `slows5` it was quick when it was loaded
     stalled      hosts stop for 15 ms, 9% of the time. `frozen` is 150 ms and 20%
+    limit250     in place of the door, one rule: shed while the queue is longer than so many ms
     door.CALM_S=10    another value for a constant of the head
 
 TRACE_S=5 prints the head's state that often.
@@ -131,6 +132,17 @@ def trace(world, every_s, seen=0):
     world.after(every_s, trace, world, every_s, len(world.exchanges))
 
 
+def use_one_rule(limit_s):
+    from ringserve.head import admission, door
+
+    def tick(self, limits, wait_s, sessions, now, replays):
+        self.shut_at = now if wait_s > limit_s and not replays else math.inf
+        return bool(wait_s)
+
+    door.Door.tick, door.Door.refused = tick, lambda *_: None
+    admission.shed_wait_s = lambda _, is_new: limit_s + 0.3 * (not is_new)
+
+
 def run(case, level, seed):
     scene, *options = case.split("+")
     for name, value in (word.split("=") for word in options if "=" in word):
@@ -139,6 +151,8 @@ def run(case, level, seed):
         getattr(module, constant)
         setattr(module, constant, float(value))
     counts = {m[1]: int(m[2]) for w in options if (m := re.fullmatch(r"([a-z]+)(\d+)", w))}
+    if "limit" in counts:
+        use_one_rule(counts["limit"] / 1000)
     stall_ms, stalls = next((STALLS[word] for word in options if word in STALLS), (0, 2))
     shape = Shape(wire_us=13.7, check_order=False, limits=Limits(), **bench.HOPS["measured"])
     shape.device_gb, shape.pause_ms, shape.pauses_per_s = 73, stall_ms, stalls

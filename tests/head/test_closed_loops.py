@@ -106,3 +106,12 @@ def test_refusals_end_soon_after_a_slow_stage_has_recovered(slow_s):
     ring.after(30 + slow_s, ring._costs.__setitem__, 0, ring._costs[0])
     loop(ring, [(36, 30 + slow_s + 70)])
     assert refusals(ring, last_s=80) and not refusals(ring, last_s=40)
+
+
+def test_late_prompts_of_a_queue_that_never_clears_start_within_twice_queue_s():
+    ring = slow_ring()
+    loop(ring, [(36, 120)])
+    ring.run_dry()
+    later = [each for each in ring.requests.values() if each.arrived > ring.now - 90]
+    assert not all(each.on_time for each in later)
+    assert max(each.times[0] - each.arrived for each in later) < 2 * ring.limits.queue_s

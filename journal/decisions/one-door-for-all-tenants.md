@@ -1,0 +1,77 @@
+# One door and one line for all tenants
+
+The problem: an overload from eight tenants gave 3,572 good tokens/s a ring, where one tenant had 4,329. With a thousand tenants, a cell of 84 rings collapsed.
+A late prompt also waited for up to 38 s. This entry overturns the doors and turns of [admission.md](admission.md) and [self-clocked-head.md](self-clocked-head.md).
+
+Figures are **simulated**, unless they say real: one ring behind a gateway core, from [`door_cases.py`](../experiments/door_cases.py). A cell has one seed, or several with slashes.
+Seeds differ by about 5%, and they are the seeds that the tuning used. The schedule changed a little meanwhile. A thousand tenants share no system prompts, so the ring carries fewer of their tokens.
+
+## The rule
+
+1. The ring has one door, which watches the queue of all tenants.
+2. Prompts that can be on time go by deadline, whoever sent them. Late ones get what is left, by weight.
+3. The tenants that have had least prefill in 10 s, up to half of the ring, go ahead of that line. They are not shed unless their refused prompts make them large.
+4. A tenant's streams keep up to a third of the ring, however many others have prompts.
+
+| | `47f41815` | Now |
+|---|---|---|
+| Overload, 1 tenant: good tokens/s; later turns good | 4,079; 91% | 4,052; 92% |
+| 8 tenants | 3,314; 43% | 4,106/4,275; 89/86% |
+| 1,000 tenants | 597; 10% | 4,344; 92% |
+| ... seconds until 90% are good again, while refused clients retry for 10 s | 25 | 15 |
+| A crowd of 1,000 tenants: good tokens/s; seconds until well | 1,975; 35 | 3,941; 10 |
+| A small tenant beside those overloads: good; refused | Not run | 93 to 100%; 0 |
+| `streams`: p99 first token; good; refused | 38 s; 88%; 0 | 19 s; 82%; 0 |
+
+The rows for 1 and 1,000 tenants and for `streams` predate the last small changes. The 88% is of this design with the old wait. These pairs differ only in this change, and have one tenant:
+
+| Good, % | Without | With |
+|---|---|---|
+| A reload at about 4,200 | 95/86 | 94/86 |
+| A stalled reload at about 3,700 | 88/82 | 87/81 |
+| 200 agents, overloaded | 41.6 of 391 tokens/s | 39.2 of 428 |
+| The Mooncake trace | 99.1 | 99.1 |
+
+## One rule on the backlog loses
+
+We hoped to replace the door's states by one limit on the queue.
+
+| | Shed above 0.25 s | Above 3 s | The door |
+|---|---|---|---|
+| Overload, 8 tenants: good tokens/s | 4,294 | 3,672 | 4,106 |
+| `streams`: refused; good tokens/s | 6,709; 1,884 | 1,412; 2,674 | 0; 2,641 |
+
+A short limit gains 5% in an overload, and refuses a fixed pool for ever. A limit that suits the pool loses the overload. The two differ only once their clients are let in, so the guess stays.
+Two of its constants went: late prompts no longer go first behind a shut door, and any growth of a standing queue shuts it.
+
+## What else lost
+
+| Design | 8 tenants: good tokens/s; later turns | 1,000 tenants | Why |
+|---|---|---|---|
+| One door, with turns as before, and late tenants 1,024 rows behind | 3,578; 47% | 2,373; 30% | A prompt is judged at an eighth of the ring, so few can be on time |
+| ... and a prompt keeps its turn for 0.2 s ([patch](../experiments/door_lagging_tenants.patch)) | 3,184; 51% | 2,182; 27% | The small tenant waited for every turn, and was 53 to 75% good |
+| One line, with the shorter period that protected small tenants' gaps | 3,757; 88% | 3,618; 71% | |
+| ... without that period | 4,244; 89% | 3,832; 73% | It now applies only beside slowed streams and replays |
+| Any tenant below the large ones' mean goes ahead ([patch](../experiments/door_behind_by_use.patch)) | 3,823/4,005; 55/64% | 3,462/3,555; 35/30% | New conversations passed later turns |
+| Small tenants have up to 0.15 of the ring | | 3,853; 84% | The small tenant was refused 27 times in 60 |
+
+A memory of 20 s, with the ring's highest recent room, made a whole crowd small at first: 3,018 good tokens/s. The present room gave 3,572, and 10 s gave 3,941.
+
+## How long a late prompt waits
+
+A standing queue of B seconds makes B / W of the prompts late, if each may wait W. So a shorter wait always costs good requests.
+
+| W, in times `queue_s` | `streams`: p99; good | A stalled reload: good |
+|---|---|---|
+| 3.5 | 38 s; 88% | 83 to 88% |
+| 1.6 | 19 s; 71% | 79% |
+| Until 2.7 after the first late prompt, and at least 1.6 | 19 s; 72% | 80%, and 86% once any growth shuts the door |
+| **The same with 3.5, counted anew after a replay** | 19 s; 82% | 87% |
+
+With 2.7, two tests of recovery after a loss failed. So the first late prompts of a passing overload can still wait over 3 times `queue_s`, and that known issue stays.
+
+## What stands in the way
+
+- **The door needs 10 s to tell a pool from an overload, and tries again after 30 s.** Both let in late prompts, which are most of the late ones that remain. Later turns are refused while those are read.
+- **Among a thousand tenants, short prompts are favoured,** since a long one makes its sender large. In the overload, 8% of new conversations over 2,000 tokens were good, and 17% of all. Before, it was 0 and 3%.
+- **The room for prefill is still a forecast.** In simulation it is mostly within 5% of the rows that are read while a queue stands. Correcting it by that measurement was not tried.
