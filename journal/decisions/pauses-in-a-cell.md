@@ -29,7 +29,8 @@ put the limit past the first report of a missing heartbeat. So nearly every gate
 
 - A gap now counts only if the head's own clock shows it too, and only if it would have been a false alarm.
 - No earlier pause excuses more than 0.9 s, since a replay could then hide nothing.
-- A gateway looks for silent heads whenever another head reports, and not only at its ticks. That gains 0.1 s by arithmetic, and was not measured alone.
+- A gateway looks for silent heads whenever another head reports, and not only at its ticks. With 83 heads that report at random moments, a gateway's core left one after 0.42 s in place of 0.52,
+  and 0.44 at most in place of 0.64, in each of three seeds. Seven light rings showed no gain, probably since they all report at the same moment.
 
 `experiments/false_alarms.py` runs the rule on made-up reports, for three seeds of three hours. Noticing counts from the last heartbeat that came back.
 
@@ -41,7 +42,7 @@ put the limit past the first report of a missing heartbeat. So nearly every gate
 | 0.3 s of each second, as in `sick` | 0 to 0.3; 0.82 to 0.90 | 0.3; 0.74 |
 
 **That is a trade.** A false alarm on a full ring costs the cell about 25 s of one ring's time. So the second kind of ring costs 3% of itself, and the third up to 14%, though routing keeps it far from full.
-At most 3% of the rings are left early in 3 s, as before.
+At most 3% of the rings are left early in 3 s, as before. `false-alarm` and `sick` were 100% good on five light rings, but so few have no room to leave one early.
 
 If every real gateway had noticed at the first report, the three losses would have had 93, 94.5 and 99% within 2 s, by the fit.
 
@@ -74,7 +75,7 @@ In the real run a tenth of the streams paused for over 61 s, nearly all of the d
 | [A barred prompt wins no turn](../bugs/loads/barred-prompt-starves-a-generation.md) | 4.2, 12, 18; 41% | 5.5, 14, over 30; 15% | 7.7, 15, 18.5; 37% |
 | **And [replays lead while some tenant's are few](../bugs/admission/replays-wait-behind-many-tenants.md)** | 2.2, 3.1, 3.5; 31% | 2.5, 3.5, 4.0; 10% | 2.5, 3.4, 4.0; 26% |
 
-The least is 2.6 s for the last one, at 25,000 rows a second. The second seed was lucky before, since the barred prompt was of the replays' own generation.
+With all changes, a third seed at 6,500 gave 2.6, 3.8 and 4.2 s. The least is 2.6 s for the last one, at 25,000 rows a second. The second seed was lucky before, since the barred prompt was of the replays' own generation.
 Begun answers now go first, and new prompts pay for it: 5 to 11 points of good share, over the next 22 s. In the first two columns, 37 and 23 other streams paused for over 2 s.
 
 ## A ring and a gateway together
@@ -90,9 +91,14 @@ Begun answers now go first, and new prompts pay for it: 5 to 11 points of good s
 | A head, before | | 13.8, 21.0, 21.4 | 12.9, 20.9, 21.2 |
 | The client leaves after 3 s | 8.5, 14.2, 35 | 10.6, 14.8, 15.3 | 8.8, 11.9, 12.2 |
 | **And its resend is as urgent as a replay** | 6.4, 8.2, 12.6 | 6.4, 7.7, 15.6 | 6.2, 7.3, 14.0 |
+| **And [no copy is dropped](../bugs/resends/copy-dropped-while-the-link-was-full.md),** on a later head | 6.8, 7.6, 7.9 | 6.7, 7.8, 8.0 | 6.3, 7.0, 7.2 |
 
-The longest in the last row were [a bug](../bugs/resends/copy-dropped-while-the-link-was-full.md), since fixed. Three rings need about 6 s to read the lost one's rows, which is the least for the last stream.
+Three rings need about 6 s to read the lost one's rows, which is the least for the last stream.
 Streams that lost only their ring now share that time, and their p99 rose from 4 to 5 s to 6 to 6.5.
+
+On real processes, `bench cell --rings 4 --slowed 4 --scene ring-and-gateway --seed 501` gave 3.6, 6.7 and 7.1 s for the 338 streams that lost both. None was lost, 4,281 answers were right,
+and the bills agreed. That was one run, on 3 cores that were fully busy, with nothing stolen. 0.14.0 had 11.7, 17.5 and 30.7 s on a whole machine.
+The same command before these changes gave 10.8, 36.7 and 39.2 s, but its stages then had one layer each, and tests shared its cores.
 
 - **The client** waited 10 s for a keep-alive, and 8 s more if it then picked another lost gateway. Now a stream that has been quiet for 1 s asks its gateway's `/live`.
   It leaves if that is silent for 2 s while another gateway's `/health` is good. A false alarm costs one resend, which the head serves from its transcript.
