@@ -229,7 +229,7 @@ def test_a_ring_is_left_after_a_second_whatever_pauses_it_has_had():
 def test_a_silent_head_is_left_between_ticks_while_others_report(own_pause_s, opens):
     rig, [(_, first)] = cell()
     other = next(name for name in ("r0", "r1") if name != first.ring.ring)
-    until = rig.now + 0.5
+    until = rig.now + 0.65
     rig.now += own_pause_s
     while rig.now < until - 0.06:
         rig.now += 0.06

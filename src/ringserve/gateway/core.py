@@ -368,7 +368,8 @@ class Gateway:
         """Waiting for the tick would add up to a quarter of a second to a lost head's pauses."""
         if (late_s := now - self._looked_at - LOOK_S) < 0:
             return
-        self._looked_at = now
+        # After a pause of its own, the gateway may need longer than one look to read every link.
+        self._looked_at = now + REPORT_S * (late_s > LOOK_S)
         for view in list(self.rings.views.values()):
             if view.healthy and self._is_left_early(now, view, late_s):
                 self._break(now, view, lost=False)
