@@ -97,3 +97,44 @@ These are one pair each of `7b9b9c1c` and `c4cf386d`, on 4 or 8 cores of a busy 
 | Mooncake at 339 tokens/s: good, %; refused or failed | 87; 0 | 75; 25 |
 
 One stalled reload there, alone on 8 cores, was 85.2% good at 3,817. Three times capacity was not run.
+
+## For 0.15.0: `498089b7`
+
+It has this release's changes to the door, the schedule and [the data path](../decisions/turn-round.md). Each column is one run with a fresh seed, on 8 cores of a busy machine with nothing stolen.
+The options were `--warm 100 --tail 15`, and [the tracer of trips](../experiments/hop_trace.py) ran as the nodes' command. None of 13,154 answers was wrong.
+
+| | Quiet | Stalled for 9% | Limit |
+|---|---|---|---|
+| Seed | 381556584 | 212478212 | |
+| Offered, tokens/s; in the first 120 s | 4,214; 3,964 | 3,805; 3,767 | |
+| **Good, %; in the worst 10 s** | **99.2**; 94 | **83.3**; 49 | About 93 stalled |
+| Good tokens/s | 4,190 | 3,185 | 4,770 quiet; 3,590 stalled |
+| Refused; late first tokens; long mean gaps | 0; 21; 17 | 490; 213; 34 | |
+| **The reload, s** | **173** | **172** | 89 |
+| All stages staged; all ready; the first new request, s | 10.6; 12.3; 13.6 | 10.6; 12.1; 13.4 | |
+| Half, 90% and all of the old requests have ended | 51, 129, 172 | 51, 125, 171 | |
+| A typical request: queue, prefill, decode, s | 0.09, 1.18, 23.3 | 0.16, 1.33, 23.2 | 0, 0.2, 12.5 |
+| The slowest 1% by first token | 1.6, 1.7, 31.3 | 11.6, 5.3, 33.8 | |
+| **A stage's time, %:** decode, prefill, idle, stalled | 42, 50, 7, 0 | 40, 42, 8, 9 | |
+| ... the fixed costs of decode, and of prefill | 26, 13 | 28, 10 | |
+| A link's bytes, % of its speed | 18 | 16 | |
+| Microbatches a second, and their rows | 32.6, 121 | 35.2, 95 | 189 rows |
+| Prefill steps a second, and their rows | 15.9, 586 | 13.1, 611 | |
+| CPU a row, µs | 309 | 312 | |
+| **A trip beyond stages and wires, mean ms** | **21.7** | **41.1** | 3.1 quiet |
+| ... from the last stage to the head | 1.4 | 2.5 | 0.7 |
+| ... at the first stage: the head's Python, and a layer of prefill | 2.4 | 2.5 | 1.1 |
+| ... behind a layer of prefill, at the other stages | 2.5 | 4.6 | 0 |
+| ... links beyond the wire's time | 1.6 | 6.6 | 0.2 |
+| ... stages wake, and late orders | 1.8 | 2.1 | 0.5 |
+| ... steps overrun, of which about 0.7 is this script's log | 1.8 | 10.4 | 0.6 |
+| ... behind another decode step | 10.2 | 12.5 | 0 |
+| The head's estimate, which is of its largest microbatch | 10.5 | 33.1 | |
+
+**Why the last were last.** The reload ends with long answers that began in its first minute or two, and with later turns that stayed on the old generation for up to 157 s.
+
+**The quiet ring** was above 95% at 4,214, and its load rose during the run. No run was taken at 4,300 or above, so this table does not show that target met.
+About 160 rows would fit in a microbatch, and the mean one has 121. It is 20 rows smaller than the largest, and waits behind that one.
+
+**The stalled ring misses 88%.** It made 3,330 tokens a second with 8% of its time idle, so 3,800 is over its capacity, and two thirds of the misses are refusals.
+Stalls add 17 ms to the hops, mostly where they catch a step's end or a link. No change to the hops removes those, since the host must run at both.

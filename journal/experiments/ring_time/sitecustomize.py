@@ -83,7 +83,7 @@ def regulator(module):
     def _(old, self, *arguments):
         old(self, *arguments)
         pace, devices = self._pace, self._queues.devices
-        is_shut = any(door.is_shut for door in devices.doors.values())
+        is_shut = bool(devices.door and devices.door.is_shut)
         lacking = sum(each.lacks_room for each in devices.waiting)
         sizes = *pace.microbatches, pace.step_rows, pace.prefill_rows_per_s, pace.transit_s
         errors = pace.budget.overhead_s, pace.budget.slowness, pace.cost.fixed_s, pace.cost.row_s
