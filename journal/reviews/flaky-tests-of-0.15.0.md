@@ -16,6 +16,7 @@ So late threads find far more than pauses do, and cost less. The tests had been 
 | `test_an_entry_that_can_never_fit_is_named_and_nothing_is_fenced` | It opened the old store before the failed conversion's thread had unlocked it. A loader just tries again | Its helper joins that thread |
 | `test_a_chain_hears_of_its_first_hosts_failure_only_once_that_has_lasted` | The second host rightly lost patience if the first one's first try took 3 s | That host is deeper, and waits for 30 s. A test of the core holds the two times apart. It still fails without the fix that it guards |
 | `test_a_flipped_bit_ends_the_link_and_voids_the_flag_of_its_rows` | A late proxy read the first padding together with rows, and flipped the padding, so no batch was announced | The flip waits for the header |
+| `test_loaders_notice_that_every_disk_of_etcd_went_back`, and the test of a lost etcd | A loader that answers another after 1 s counts as away, and these scenes need all three in reach. A late answer was placed, and failed the first | Once all three are up, they wait for each other's answers |
 | Nine cases in `test_fake_gateway.py` | [A bug in `bench`](../bugs/commands/bench-divides-by-an-empty-window.md) | Fixed there |
 
 These were left as they are. Each failed only with several times more work than cores.
@@ -26,6 +27,7 @@ These were left as they are. Each failed only with several times more work than 
 | `test_shards_together_open_the_conversations_of_one_client` | Its errors were not captured. It may have been the bug in `bench`, but its clients must also start within 15 s |
 | `test_a_stream_goes_on_at_the_other_gateway_after_its_last_whole_event`, in Node | Seen once, and not traced. Its client takes 1 s for silence |
 | `test_a_sick_host_gives_way_to_the_standby_and_no_stream_is_lost`, with a slow stage | Seen once, while every host was starved and paused, and not traced. A move needs one host to stand out |
+| `test_every_loader_gets_each_record_and_a_successor_goes_on` | Seen once. A standby took over during its first appends, one of which has 5 MB. That takes 2.5 s with no commit |
 | `test_the_runbook_works_from_top_to_bottom` | Its one earlier failure left no log, and two disturbed runs passed. Its `status --check` fails on any problem that a starved machine adds |
 
 **Not tried.** Most slow tests were not run. Five stored clusters in `tests/migrate/written` pass the age of one day on 2027-01-11, and their tests then take other branches. No run was made at that age.

@@ -301,7 +301,7 @@ async def test_with_no_quorum_one_loader_takes_a_turn_that_commits_nothing(loade
     assert found in ([b"before", b"after"], [b"before", b"unsure", b"after"])
 
 
-async def recovers_from_the_latest_copy(loaders, old_disks):
+async def recovers_from_the_latest_copy(loaders, monkeypatch, old_disks):
     """Only the second loader has the last commit."""
     first, second, third = loaders.all
     await first.stop(wipe=True)
@@ -312,6 +312,8 @@ async def recovers_from_the_latest_copy(loaders, old_disks):
     for member in ALL:
         loaders.members.put_back(member, old_disks[member])
     loaders.members.start(*ALL)
+    # All are up from here on, so one that answers late must not pass for one that is away.
+    monkeypatch.setattr("ringserve.log.etcd.peers.GREET_S", HANG_S)
     for loader in loaders.all:
         loader.start()
     await until(lambda: any("recover" in each.excuse for each in loaders.all if each.store))
@@ -325,9 +327,9 @@ async def recovers_from_the_latest_copy(loaders, old_disks):
 
 
 @scene
-async def test_a_lost_etcd_waits_for_recover_and_goes_on_from_the_latest_copy(loaders, _):
+async def test_a_lost_etcd_waits_for_recover_and_goes_on_from_the_latest_copy(loaders, monkeypatch):
     await loaders.append(b"one")
-    await recovers_from_the_latest_copy(loaders, [None] * 3)
+    await recovers_from_the_latest_copy(loaders, monkeypatch, [None] * 3)
 
 
 @scene
@@ -354,7 +356,8 @@ async def test_a_recovery_gives_up_the_later_copy_of_a_loader_that_is_away(loade
 
 
 @scene
-async def test_loaders_notice_that_every_disk_of_etcd_went_back(loaders, _):
+async def test_loaders_notice_that_every_disk_of_etcd_went_back(loaders, monkeypatch):
     await loaders.append(b"one")
     await loaders.all[2].has([b"one"])
-    await recovers_from_the_latest_copy(loaders, list(map(loaders.members.copy_disk, ALL)))
+    old_disks = list(map(loaders.members.copy_disk, ALL))
+    await recovers_from_the_latest_copy(loaders, monkeypatch, old_disks)
