@@ -1,6 +1,6 @@
 # Moving conversations to a new generation
 
-**Since 0.13.0** no history is read ahead: see [smaller-serving-path.md](smaller-serving-path.md).
+**Since 0.13.0** no history is read ahead: see [smaller-serving-path.md](smaller-serving-path.md). **Since 0.15.0** most turns may not prolong a drain: see [the-reload-s-tail.md](the-reload-s-tail.md).
 
 The problem: on a busy ring, later turns stayed on the old generation for 120 s, and then all met a cold
 cache. Scoring the whole reload showed it: the worst 10 s were about 80% good at 3,800 tokens/s and 18% at 4,500,
