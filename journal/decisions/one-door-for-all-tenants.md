@@ -32,6 +32,21 @@ The rows for 1 and 1,000 tenants and for `streams` predate the last small change
 | 200 agents, overloaded | 41.6 of 391 tokens/s | 39.2 of 428 |
 | The Mooncake trace | 99.1 | 99.1 |
 
+## On real processes
+
+These are `bench cell --rings 1 --scene overload`, with `47f41815` and main side by side on one seed. So main also has that day's other changes.
+Each had 3 cores, in time slowed twice, and they swapped cores. Under 0.1% was stolen, and no answer was wrong.
+
+| Before; after | Good tokens/s | Later turns good | Late first tokens | p99 first token | A small tenant: good; none refused |
+|---|---|---|---|---|---|
+| 8 tenants, seed 8902 | 2,629; 3,969 | 30; 84% | 611; 218 | 46; 21 s | 99; 98% |
+| 8 tenants, seed 8904 | 3,383; 3,591 | 48; 79% | 456; 423 | 37; 20 s | 99; 97% |
+| 200 tenants, seed 8903 | 3,556; 4,051 | 42; 86% | 395; 246 | 15; 22 s | 94; 95% |
+| 8 tenants, in turn at full speed on 4 cores that were 90 to 95% busy | 860; 2,418 | 12; 66% | 732; 286 | 52; 21 s | |
+
+**The targets of 4,200 and 90% are missed.** Of the admitted prompts, 14 to 25% were still late. In simulation nearly all such prompts come in while the door is open.
+One run of `streams` on 6 cores had a p99 first token of 19.5 s, with none refused. It was 71% good, where [earlier runs](../measurements/final-release.md) had 77 to 83%.
+
 ## One rule on the backlog loses
 
 We hoped to replace the door's states by one limit on the queue.

@@ -11,6 +11,7 @@ A stage that was slow from the start gave about 1,100.
 The head went back to a target that it could not meet, judged that it had too many streams, and let no prompt start.
 
 **Fix.** While a stage is slow, only its speed is learnt. The three seeds then gave 1,064, 1,178 and 1,092.
+One short pair on real processes gave 438 and 598 tokens/s, with 600 of 914 and 240 of 782 refused. The first run had 3.5% stolen, and the second 0.1%.
 
 **What failed.** We had guessed that prefill lacked a budget. Believing in a slow stage for 5 or 20 s more gave 469 and 604 on the first seed, since the wrong costs lasted for minutes.
 
