@@ -7,7 +7,7 @@ So microbatches had 111 rows where 189 would fit. The aim was to trace those mil
 and it grows with stalls. The head's event loop now has about half the work, which wins back most of `saturate`'s loss. Devices no longer wait between prefill steps, which is 1 to 3% of their
 time. Free hops would be worth about 4%, so the data path cannot close the gap to the targets.
 
-All real runs had shaped hosts at 10 Gbit/s, on 8 cores of a busy virtual machine (AMD EPYC). No answer was wrong.
+All real runs but `saturate` had shaped hosts at 10 Gbit/s. All were on 8 cores of a busy virtual machine (AMD EPYC). No answer was wrong.
 
 ## A trip, accounted for
 
