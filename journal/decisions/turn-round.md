@@ -4,7 +4,7 @@
 So microbatches had 111 rows where 189 would fit. The aim was to trace those milliseconds and remove the largest part.
 
 **The result.** With nothing stolen, the hops lose about 12 ms, and half of that was at the head. The rest is microbatches waiting for each other,
-and it grows with stalls. The head's event loop now has about half the work, which wins back most of `saturate`'s loss. Devices no longer wait between prefill steps, which is 1 to 3% of their
+and it grows with stalls. The head's event loop now has about half the work, and `saturate` is within 2% of 0.14.0 again. Devices no longer wait between prefill steps, which is 1 to 3% of their
 time. Free hops would be worth about 4%, so the data path cannot close the gap to the targets.
 
 All real runs but `saturate` had shaped hosts at 10 Gbit/s. All were on 8 cores of a busy virtual machine (AMD EPYC). No answer was wrong.
@@ -78,7 +78,8 @@ The mean gain of 1.7% is within the runs' spread, and 1,000 loops, which did not
 | CPU a row, µs | 205, 218, 214 | 221, 232, 263 | 205, 207, 193 |
 | Median gap, ms | 79, 82, 80 | 88, 92, 95 | 74, 75, 67 |
 
-The last column also has other changes to the head and the gateway.
+The last column also has other changes to the head and the gateway, so its gain is not shown to be that of changes 1 and 2. A single run of 5 s with only those gave 8,757 tokens/s, on a busier machine,
+where two later commits gave 7,939 and 8,085. The shorter gap comes with a later first token: 0.28 s at `20fc9cca`, and 1.3 s after the two changes to the schedule that end in `2376be7f`.
 
 ## The limits, and what lost
 
