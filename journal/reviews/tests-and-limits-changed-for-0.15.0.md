@@ -85,3 +85,33 @@ Another model, which wrote none of these either, read them at `47f41815`. Its ve
 | An `unload` with no copy can be undone or delayed if all who heard it are out of reach. | Accepted, though 0.14.0 said "fail". To the next leader, a cut-off witness and a destroyed one look the same. |
 | A node that loses power or its disk leaves a gap in usage. | Accepted as the frozen promise's own limit, which was wider in 0.14.0. Only a lost disk is unavoidable. [Syncing each batch](../bugs/usage/storage-dropped-writes-in-silence.md) would cover lost power, but a stalled disk would then stop answers. |
 | No new copies of a rollback's weights are made past 14 MiB of tensor lists. | Rejected. The load is not refused, a warning is no fix, and the lists could be sent in pages. It is an open bug, with a test that was seen to fail. |
+
+## The changes from `47f41815` to `b710c023`
+
+That second model read every change to an existing test, checker or limit in this span, but for [its own](unsteady-tests-changed-for-0.15.0.md). It ran only the test of stalled hosts.
+Each rejection went to its author. This table does not say what became of them.
+
+| What changed | Verdict |
+|---|---|
+| **Tests and checkers** | |
+| The test of an answer that shows the thinking tags no longer demands its text if thinking is hidden. | Rejected. That answer now loses text that 0.14.0 kept, and no test shows it. The old assertion must stay, as an expected failure. |
+| The test of a cut behind two nginx has a case with no gzip, and one with an inner nginx on 1.1. | Rejected in part. Neither is the old scene, which had the client's own headers and HTTP/1.0 throughout. |
+| Three tests of manifests demand that nothing is read only of an amendment, or where ETags are hashes. | Accepted, though weaker. The old demand let changed weights pass, and the read is that fix's recorded cost. |
+| The stall in the test of the schedule's recovery names the decode lane. | As strict. The old test's own check needed the stall to fall there. No test has this load with a stall in prefill. |
+| The new test of stalled hosts allows a gap of 0.21 s, after 0.2. | Accepted only as a test of the number of microbatches, whose wrong value gives 0.23. The gap is now 0.2003 s, just over the plan's target. |
+| The tests of another head's prefill end it by its step, and measure the streams' gap. | Accepted. The old expected failure wanted the flag cleared for a prompt that had never run. |
+| The test of turns in a drain asks for 100 tokens, after 200. | Accepted. A longer turn now moves by design, which has new tests. With a further load it is stricter. |
+| The expected failure of a slow standby is replaced by tests of the loader and of real helpers. | As strict, since the loader now decides. |
+| Three tests of usage expect the gap that follows an accepted one, and the record's judge allows it for a lost node. | As strict. They are exact, and that gap excuses nothing. |
+| The simulator no longer excuses the work of a node that was written off, and must reach one more state. | Stricter. |
+| Other expected failures now pass, some in another file. | Accepted. Each keeps its scene or has more cases, except that the clone now has another machine. Its old scene is still expected to fail. |
+| A cache has a fourth file, `stops` is a tuple, `Copy` has `add`, the model ring announces steps, and imports moved. | As strict. |
+| The benchmark's client leaves a silent gateway after 3 s, and `cell` has 96 quick layers by default. | Accepted. The first follows the shipped transport, and the test of `cell` keeps its old costs. Neither figure can be compared with 0.14.0's as a gain of the servers. |
+| **Limits, arguments and known issues** | |
+| A stream with no copy is decoded again if its head is lost, where it said its ring. | Narrower. |
+| No fix can show JavaScript's clients a cut within a write. | Accepted, for Node 20.20, which was tried. Every prefix of an event ends in an unfinished line, and no coding's end is checked. |
+| A Python client can still miss such a cut. | Rejected as a limit, and the known issue omits two cases: a proxy that passes for none, and a client that accepts no gzip. Always sending gzip would close the first. |
+| No rule can tell a later block of thinking from a mention of the tags. | Accepted. The tokens are the same. |
+| 0.14.0 and 0.15.0 refuse each other's resumed streams if thinking is hidden. | Rejected. The two must run together, and the filter could wait for the upgrade's last step. |
+| An exact clone of a gateway cannot be told from a reboot. | Rejected as a limit. A lease that is tied to a boot would cost only a wait. It stays an open bug. |
+| The known issue of a rollback beside a drain was deleted. | Rejected. The rejected weights still take new requests if the earlier drain is expected to end first. With no `max_tokens` that is a guess. |
