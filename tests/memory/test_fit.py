@@ -7,6 +7,7 @@ from ringserve.backends.interface import Sizes
 from ringserve.proof.plans import ring
 from ringserve.protocol import operator
 from ringserve.protocol.plan.schema import Limits
+from tests.known.marks import known
 from tests.loader.world import PIN, World, plan, why
 
 EAST = {"east": "h1 h2"}
@@ -86,19 +87,28 @@ class WithAnswers(World):
         )
 
 
-@pytest.mark.parametrize(("earlier", "serving"), [(100, {3}), (9000, set())])
-def test_such_a_rollback_waits_for_that_drain_only_if_a_swap_would_take_longer(earlier, serving):
+def rolled_back_beside_a_drain(tokens_left):
     world = WithAnswers()
     save(world, "a", 73)
     save(world, "b", 73)
-    world["g1"].busy, world.tokens_left = True, {2: earlier, 3: 800}
+    world["g1"].busy, world.tokens_left = True, {2: tokens_left, 3: 800}
     save(world, "c", 73)
     world.roll_back(1)
     world.run(10)
-    assert {generation for generation, _ in world.routes()} == serving
+    return world
+
+
+def test_such_a_rollback_is_a_swap_if_that_drain_would_take_longer():
+    world = rolled_back_beside_a_drain(9000)
+    assert not world.routes()
     world["g1"].busy = False
     world.run(20)
     assert generations(world) == {4}
+
+
+@known("it waits for a drain that seems to end sooner, and the rejected weights serve meanwhile")
+def test_such_a_rollback_stops_the_rejected_weights_beside_a_shorter_drain_too():
+    assert not rolled_back_beside_a_drain(100).routes()
 
 
 def test_check_says_what_a_reload_borrows_and_carries_or_why_the_plan_cannot_fit(cluster):

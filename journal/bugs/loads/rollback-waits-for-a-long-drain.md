@@ -10,7 +10,8 @@ weights answered meanwhile. The manual promises that such a rollback becomes a s
 have added an outage and gained no time, since a drain that has begun usually ends before one that begins now.
 
 **Tests.** `test_a_rollback_that_does_not_fit_beside_a_drain_stops_the_rejected_weights`,
-`test_such_a_rollback_waits_for_that_drain_only_if_a_swap_would_take_longer`.
+`test_such_a_rollback_is_a_swap_if_that_drain_would_take_longer`.
 
 **Cost.** That swap is an outage of the ring, as any is. Answers with no `max_tokens` count as if they would fill their contexts, so with such
-clients the choice is little better than chance.
+clients the choice is little better than chance. So the bug is narrowed, and the wait that remains is a known issue:
+`test_such_a_rollback_stops_the_rejected_weights_beside_a_shorter_drain_too`.
