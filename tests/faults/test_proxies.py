@@ -163,7 +163,11 @@ def test_behind_two_nginx_a_whole_stream_has_its_final_event_and_a_cut_one_never
 
 @pytest.mark.parametrize(
     ("inner", "coding", "error"),
-    [("1.0", "identity", UnicodeDecodeError), ("1.1", "gzip", openai.APIConnectionError)],
+    [
+        ("1.0", "identity", UnicodeDecodeError),
+        ("1.0", None, openai.APIConnectionError),
+        ("1.1", None, openai.APIConnectionError),
+    ],
 )
 def test_the_python_client_tells_a_cut_stream_from_a_whole_one_behind_two_nginx(
     cluster, inner, coding, error
@@ -171,7 +175,7 @@ def test_the_python_client_tells_a_cut_stream_from_a_whole_one_behind_two_nginx(
     cluster.up(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
     url = nginx(cluster, nginx(cluster, version=inner))
     body = {"model": "m", "prompt": "Hi", "extra_body": {"ignore_eos": True}}
-    body["extra_headers"] = {"Accept-Encoding": coding}
+    body["extra_headers"] = {"Accept-Encoding": coding} if coding else {}
     with openai.OpenAI(base_url=f"{url}/v1", api_key="k", max_retries=0) as client:
         whole = client.completions.create(**body, max_tokens=9).choices[0].text
         chunks = client.completions.create(**body, max_tokens=9, stream=True)

@@ -30,3 +30,14 @@ def test_the_javascript_client_raises_wherever_a_hidden_cut_falls():
     sent = marker.marked(event(1), False) + marker.marked(event(2), False)
     given(raises(sent))
     assert raises(sent[:-30])
+
+
+@known("the request looks direct, and a direct stream is left as programs know it")
+def test_the_python_client_gets_gzip_behind_a_proxy_that_changes_no_header():
+    sent = {
+        b"accept-encoding": b"gzip",
+        b"connection": b"keep-alive",
+        b"x-stainless-lang": b"python",
+    }
+    given(cut_mark(sent, http_1_0=True, needs_name=False).in_gzip)
+    assert cut_mark(sent, http_1_0=False, needs_name=False).in_gzip
