@@ -8,7 +8,7 @@ So all three stay open bugs, each with a fix left to try: a field that hides eve
 The gateway has only the answer's tokens. `One.<think>b</think>Two.` is a second thought in one conversation, and the right answer to "show me the format" in
 another. One function of the tokens must get one of the two wrong, so no rule is right for both. [Guesses from the text around a tag](thinking-by-position.md) were built, and
 dropped answers' text. The present rule never loses text, and a caller can remove later blocks itself, while it could not restore them.
-A request field to hide every block would only move that line of code into the gateway. Such blocks were [later hidden](../bugs/models/later-thinking-was-not-hidden.md) for callers who ask for that.
+A request field to hide every block would only move that line of code into the gateway. [A filter](../bugs/models/later-thinking-was-not-hidden.md) for callers who hide thinking was later built, and undone.
 
 ## A schema steers a model from a rare spelling to another value
 

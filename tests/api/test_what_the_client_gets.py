@@ -347,9 +347,7 @@ def test_a_closing_tag_as_a_stop_token_cuts_no_enum_that_spells_it(tmp_path):
 )
 def test_an_answer_that_shows_the_tags_right_after_its_thinking_is_whole(tmp_path, shown):
     model = scripted(tmp_path, ["<:>", "<think>They want the format.</think>", "\n\n" + shown])
-    assert choice(model)["message"]["content"] == shown
-    asked = [{"role": "user", "content": "How is <think> used?"}]
-    assert choice(model, asked, include_reasoning=False)["message"]["content"] == shown
+    assert choice(model, include_reasoning=False)["message"]["content"] == shown
 
 
 def test_a_malformed_first_call_shows_though_only_one_call_is_allowed(tmp_path):

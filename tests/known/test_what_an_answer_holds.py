@@ -17,10 +17,10 @@ from tests.api.grammars import compiled, takes
 from tests.known.marks import given, known
 
 
-@known("a later block has the same tokens as an answer that shows the two tags")
-def test_a_second_block_of_thinking_comes_back_as_thinking():
-    events = read("<think>a</think>One.<think>b</think>Two.", Style(Thinking()), 1)
-    assert "".join(each.text for each in events if isinstance(each, Content)) == "One.Two."
+@known("a later block has the same tokens as a mention of the two tags")
+def test_a_second_block_of_thinking_is_hidden_too():
+    text = "<think>a</think>One.<think>b</think>Two."
+    assert read(text, Style(Thinking(shown="hidden")), 1) == [Content("One.Two.")]
 
 
 @known("a grammar takes only the usual spellings")

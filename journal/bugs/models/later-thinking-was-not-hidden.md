@@ -1,27 +1,23 @@
-# A later block of thinking came back as content, even with thinking hidden
+# A later block of thinking comes back as content, even with thinking hidden (open)
 
-Narrowed. A model that listed 0.14.0's known bugs called it a bug, after [two fixes had lost answers' text](thinking-after-text.md).
+A fix was built and undone. A model that listed 0.14.0's known bugs called this a bug, after [two fixes had lost answers' text](thinking-after-text.md).
 
-**Invariant.** A caller that asks to hide thinking gets none, and no call's arguments are changed for that.
+**How it shows.** `<think>a</think>One.<think>b</think>Two.` gives `One.<think>b</think>Two.` with `include_reasoning` false.
 
-**How it showed.** `<think>a</think>One.<think>b</think>Two.` gave `One.<think>b</think>Two.` with `include_reasoning` false.
+**Cause.** Only a block at the answer's start is thinking.
 
-**Cause.** Only a block at the answer's start was thinking.
+**The attempt.** The earlier tries judged the answer alone, for every caller, and changed the grammar and the budget too. [This patch](../../experiments/hide_later_thinking.patch) uses two facts of the request:
+that its caller chose to hide thinking, and that its chat spells neither tag. A filter then drops later blocks from the content, after the calls have been taken out, and from the log probabilities.
+No token changes. The tags stay text once any code has come, where the opening tag stands as a word or a quotation would, and if the model ends its answer without closing it. The expected failure passed.
 
-**Fix.** The earlier tries judged the answer alone, for every caller, and changed the grammar and the budget too. This one uses two facts of the request: that its caller chose to hide thinking,
-and that its chat spells neither tag. A filter then drops later blocks from the content, after the calls have been taken out. No token changes. The tags stay text once any of Markdown's code has come, where the
-opening tag stands as a word or a quotation would, and if the model ends its answer without closing it. Log probabilities leave out the same bytes.
-On `/v1/messages`, a request that asks for no thinking has chosen nothing, so it keeps its tags.
+| What a tester and a reviewer, both models, then found | What became of it |
+|---|---|
+| Counting backticks lost text in a double span, a longer fence and a continued message | Mended: any code, or a continued message, ends the filtering |
+| A stream that 0.14.0 began and the patch resumed had text that neither gives | A new input hash made that a 422. But a rolling upgrade then lost every stream with hidden thinking that moved between the releases |
+| The two releases gave different text for one generation | It needs a new `RULES`, or a switch in the upgrade's last step. Neither was built |
+| `<think>\nYour reasoning\n</think>\nYour answer`, as an example of the format, lost its text | No fix is possible |
 
-A tester, a model, broke the first version twice. It counted backticks, and so lost text in a double span, a longer fence and a continued message. Now any code, or a continued message, ends the filtering.
-And a stream that 0.14.0 began and this release resumed had text that neither gives. Such a request now has another input hash, so a resend across the two is refused.
+**Why it was undone.** One request and one answer can have both meanings, so any rule gets one of them wrong. The filter swapped a block that a caller can see and remove for text that is lost with no sign.
+Nothing showed the old bug to be the worse one, since all models here were scripted. Counts of both cases from a real thinking model could show that, in a release that raises `RULES` anyway.
 
-**What no fix can reach.** One request and one answer can have both meanings, as with `<think>\nYour reasoning\n</think>\nYour answer` after "How does such a model format its output?".
-Any rule gets one of them wrong. The filter errs towards hiding only for callers who asked for that. For all others a later block stays in the content with its tags, which loses nothing.
-Moving it to `reasoning` would only swap one wrong answer for another, so `test_a_second_block_of_thinking_comes_back_as_thinking` is expected to fail.
-
-**Tests.** `tests/api/test_later_thinking.py`. `test_an_answer_that_shows_the_tags_right_after_its_thinking_is_whole` demanded the opposite of this fix for that very answer.
-It now demands it where thinking is shown, and where it is hidden and the chat spells a tag. All models were scripted.
-
-**Cost.** With thinking hidden, an answer that shows both tags unprompted, outside code and at the start of a line or straight after a word or a stop, loses what is between them. A later opening tag holds the text until it closes
-or the answer ends. With tools, a call whose arguments have such a block lacks its log probabilities. During an upgrade, the two releases give such an answer with and without the block, and refuse each other's resends of any request that asks to hide thinking.
+**Test.** `test_a_second_block_of_thinking_is_hidden_too` is expected to fail.

@@ -33,8 +33,7 @@ class Notes(ABC):
         self._waiting: deque[tuple[int, bytes, list[Logprob]]] = deque()
         """Where each token's text begins, that text, and its log probabilities."""
         self._size = 0
-        self._hidden: list[range] = []
-        """The bytes of the answer that are not sent, as far as a waiting token has any."""
+        self._hidden = 0
 
     def add(self, packed: bytes, silent: Container[bytes] = ()) -> bytes:
         """Take a token as the last stage packed it, and return its text. See `Style.silent`."""
@@ -51,11 +50,11 @@ class Notes(ABC):
         self._written.append(self._note(logprobs[0], logprobs[1:]))
         return spelled
 
-    def hide(self, start: int, end: int) -> None:
-        """These bytes of the answer are not sent, and all before them is settled."""
-        if end > start:
-            self._hidden.append(range(start, end))
-            self.release(end)
+    def hide(self, size: int) -> None:
+        """This many bytes at the answer's start are not sent."""
+        if size:
+            self._hidden = size
+            self.release(size)
 
     def release(self, size: int, is_cut: bool = False) -> None:
         """This many bytes of the answer are settled. `is_cut`: no more will be sent."""
@@ -64,14 +63,11 @@ class Notes(ABC):
             if at >= size if is_cut else at + len(text) > size:
                 return
             self._waiting.popleft()
-            sent = text[: size - at]
-            if hidden := self._hidden:
-                hidden[:] = [each for each in hidden if each.stop > at]
-                sent = bytes(b for n, b in enumerate(sent, at) if not any(n in h for h in hidden))
+            sent = text[max(0, self._hidden - at) : size - at]
             if sent != text:
                 part = sent, *logprobs[0][1:]
                 logprobs = [part if each == logprobs[0] else each for each in logprobs]
-            if sent or not any(at in each for each in hidden):
+            if sent or at >= self._hidden:
                 self._written.append(self._note(logprobs[0], logprobs[1:]))
 
     def take(self) -> bytes:

@@ -293,15 +293,7 @@ def _plain_prompt(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: 
             extras = ask.extras
             begun = extras.begun, extras.chat.begun_thought if extras.chat else ""
             thinking = thinking_after(tokens, tokenizer.features, extras.thinking, *begun)
-        if thinking.shown == "hidden":
-            keeps_later = not extras.hides_later_thinking or _spells_a_tag(ask, thinking)
-            thinking = replace(thinking, keeps_later=keeps_later)
     return Prompt(tokens, options, drawn, Style(thinking), ask.endpoint)
-
-
-def _spells_a_tag(ask: Ask, thinking: Thinking) -> bool:
-    said = encode(ask.extras.chat or ask.messages)
-    return any(tag.encode() in said for tag in thinking.tags)
 
 
 def least_length(min_tokens: int, tokenizer: Tokenizer) -> int:

@@ -4,7 +4,6 @@ from msgspec import Struct
 
 from ringserve.backends.answer import Finish
 from ringserve.gateway.api.events import Content, End, Event, Reasoning, joined
-from ringserve.gateway.api.later_thinking import LaterThinking
 from ringserve.gateway.api.thinking import Thinking, ThoughtParser
 from ringserve.gateway.api.tool_calls import Calling, CallParser
 
@@ -22,13 +21,12 @@ class Style(Struct, frozen=True):
 
 
 class Reader:
-    __slots__ = ("_calls", "_later", "_shown", "_thoughts", "hidden")
+    __slots__ = ("_calls", "_shown", "_thoughts", "hidden")
 
     def __init__(self, style: Style) -> None:
         self._thoughts = ThoughtParser(style.thinking) if style.thinking else None
         self._shown = style.thinking.shown if style.thinking else None
         self._calls = CallParser(style.calling) if style.calling else None
-        self._later = LaterThinking.of(style.thinking)
         self.hidden = 0
         """How many characters at the answer's start are thinking that no event shows."""
 
@@ -43,8 +41,6 @@ class Reader:
             elif thought:
                 events.append((Reasoning if self._shown == "apart" else Content)(thought))
         events = joined(events + self._said(text, finish)) if events else self._said(text, finish)
-        if self._later:
-            events = _without(self._later, events, finish)
         if finish:
             events.append(self._end(finish))
         return events
@@ -61,21 +57,3 @@ class Reader:
             # Clients run the calls after `stop` too. Only `length` tells them that one is unfit.
             return End("length")
         return End("tool_calls" if self._calls and self._calls.calls else "stop")
-
-
-def _without(later: LaterThinking, events: list[Event], finish: int) -> list[Event]:
-    """Only content can hold a block, so a call's arguments are never touched."""
-    kept: list[Event] = []
-
-    def take(text: str, finish: int) -> None:
-        kept.extend(Content(part) for part, is_sent in later.feed(text, finish) if is_sent)
-
-    for event in events:
-        if isinstance(event, Content):
-            take(event.text, 0)
-        else:
-            take("", Finish.END_TOKEN)  # No call is made within a block, so what is held is text.
-            kept.append(event)
-    if finish:
-        take("", finish)
-    return joined(kept) if len(kept) > 1 else kept

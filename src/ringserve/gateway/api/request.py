@@ -89,8 +89,6 @@ class Extras(Struct, frozen=True, omit_defaults=True):
     more_prompts: tuple[str | tuple[int, ...], ...] = ()
     """Those after the first, of a list."""
     thinking_budget: int | None = None
-    hides_later_thinking: bool = False
-    """It is in the input's hash, so that no release that lacks it continues such an answer."""
 
     @property
     def choices(self) -> int:
@@ -317,8 +315,6 @@ def ask_of(body: ChatBody, is_chat: bool, fields: dict[str, Raw]) -> Ask:
     sampling, choices = _sampling(body, is_chat), (int(body.n or 1), bool(body.echo), prompts[1:])
     budget = _limit(body.thinking_token_budget)
     extras = Extras(chat, add_special_tokens, sampling, constraint, shown, skip, *choices, budget)
-    if shown == "hidden" and body.reasoning_effort not in (UNASKED, "none") and not extras.begun:
-        extras = replace(extras, hides_later_thinking=True)
     plain = extras == PLAIN
     salts = [body.cache_salt or "", body.extra_key or ""]
     usage = body.stream_options or _StreamOptions()

@@ -7,7 +7,6 @@ is the first part of a character. The pieces add up to the same text however the
 from codecs import utf_8_decode
 
 from ringserve.backends.answer import Finish
-from ringserve.gateway.api.later_thinking import LaterThinking
 from ringserve.gateway.api.logprobs import Notes
 from ringserve.gateway.api.reading import Style
 from ringserve.gateway.api.thinking import ThoughtParser
@@ -19,12 +18,10 @@ class AnswerText:
     __slots__ = (
         "_held",
         "_hidden",
-        "_later",
         "_longest",
         "_notes",
         "_notes_all",
         "_released",
-        "_settled",
         "_silent",
         "_silent_at",
         "_stops",
@@ -37,13 +34,11 @@ class AnswerText:
     ) -> None:
         self._notes = notes
         self._notes_all = style.token_ids
-        self._hidden = self._later = None
+        self._hidden = None
         if notes and (thinking := style.thinking) and thinking.shown == "hidden":
-            self._hidden, self._later = ThoughtParser(thinking), LaterThinking.of(thinking)
+            self._hidden = ThoughtParser(thinking)
         self._released = 0
         """How many bytes have been returned."""
-        self._settled = 0
-        """Of how many it is known whether they are hidden."""
         self._silent = style.silent
         self._silent_at: list[range] = []
         """Where their names lie in what is held."""
@@ -75,12 +70,9 @@ class AnswerText:
             text, used = spoken.decode(errors="replace"), len(spoken)
         if self._notes:
             self._released += used
-            said = self._hide(self._notes, self._hidden, text, finish) if self._hidden else text
-            if self._later and not self._hidden:
-                self._hide_later(self._notes, self._later, said, finish)
-            if self._later and self._later.held:
-                self._notes.release(self._settled)
-            elif not self._hidden:
+            if self._hidden:
+                self._hide(self._notes, self._hidden, text, finish)
+            if not self._hidden:
                 self._notes.release(self._released + unfinished, finish == Finish.STOP_STRING)
         return text
 
@@ -91,24 +83,12 @@ class AnswerText:
         self._silent_at = [range(each.start - size, each.stop - size) for each in later]
         return bytes(byte for at, byte in enumerate(released) if at not in silent)
 
-    def _hide(self, notes: Notes, thoughts: ThoughtParser, text: str, finish: int) -> str:
+    def _hide(self, notes: Notes, thoughts: ThoughtParser, text: str, finish: int) -> None:
         thought, after = thoughts.feed(text, finish)
         if thought or after or finish:
-            self._settled = self._released - len(after.encode())
-            notes.hide(0, self._settled)
+            notes.hide(self._released - len(after.encode()))
         if after:
             self._hidden = None
-        return after
-
-    def _hide_later(self, notes: Notes, later: LaterThinking, text: str, finish: int) -> None:
-        """Places are counted from the end, since an invalid byte has become a longer character."""
-        if stretches := later.feed(text, finish):
-            end = self._released - len((later.held + "".join(s for s, _ in stretches)).encode())
-            for stretch, is_sent in stretches:
-                end += len(stretch.encode())
-                if not is_sent:
-                    notes.hide(self._settled, end)
-                self._settled = max(self._settled, end)
 
     def take_notes(self) -> bytes:
         """Return the log probabilities since the last call. Joined notes are notes too."""

@@ -2,8 +2,7 @@
 
 Thinking is decided by position alone. It is one block, which the prompt opens or the answer begins
 with, and the first closing tag ends it. Any other tag is text, though `tool_calls` makes no call
-between two of them, and `later_thinking` may hide them. A continued message counts from its own
-beginning.
+between two of them. A continued message counts from its own beginning.
 """
 
 from typing import Literal
@@ -18,7 +17,7 @@ Shown = Literal["apart", "inline", "hidden"]
 """Where thinking goes: in a field of its own, in the content with its tags, or nowhere."""
 
 _Place = Literal["start", "inside", "past"]
-BREAKS = "\r\n"
+_BREAKS = "\r\n"
 """Line breaks next to a tag belong to the tag. Other white space may be a line's indentation."""
 
 
@@ -35,8 +34,6 @@ class Thinking(Struct, frozen=True):
     """The thinking that it continues has text, so line breaks that come next belong to no tag."""
     lead: str = ""
     """What it continues ends in this tag, or part of one, which only the answer can settle."""
-    keeps_later: bool = False
-    """Later blocks stay text, even if the first is hidden."""
 
 
 def thinking_after(
@@ -57,7 +54,7 @@ def thinking_after(
     opened = ending.removesuffix(_folded(begun)).endswith(opener)
     if (opened or opens_thinking(begun, opener)) and closer not in _folded(begun):
         midway = bool(begun.strip()) and not _folded(begun).endswith(opener)
-        return Thinking(tags, True, shown, padded, midway=midway, lead=start_of(closer, begun))
+        return Thinking(tags, True, shown, padded, midway=midway, lead=_start_of(closer, begun))
     if _is_undecided(begun, opener):
         return Thinking(tags, False, shown, padded, lead=begun.lstrip(SPACE))
     return Thinking(tags, False, shown, padded, is_past=True)
@@ -68,7 +65,7 @@ def _folded(text: str) -> str:
     return "".join(normalize("NFKC", text).split())
 
 
-def start_of(tag: str, text: str) -> str:
+def _start_of(tag: str, text: str) -> str:
     """The end of the text, if the tag begins so. Its first character occurs only once in it."""
     _, first, rest = text.rpartition(tag[0])
     return first + rest if first and tag.startswith(first + rest) else ""
@@ -88,7 +85,7 @@ class ThoughtParser:
         self._tags = thinking.tags
         self._padded = thinking.padded
         self._keeps_tags = thinking.shown == "inline"
-        self._breaks = "" if self._keeps_tags else BREAKS
+        self._breaks = "" if self._keeps_tags else _BREAKS
         self._place: _Place = "past" if thinking.is_past else "start"
         if thinking.opened:
             self._place = "inside"
@@ -142,10 +139,10 @@ class ThoughtParser:
         if closed:
             self._lead *= bool(thought) or self._keeps_tags
             self._place, self._after_tag = "past", True
-            return thought + closer if self._keeps_tags else thought.rstrip(BREAKS), rest
+            return thought + closer if self._keeps_tags else thought.rstrip(_BREAKS), rest
         if last:
             return thought, ""
-        sure = thought.removesuffix(start_of(closer, thought)).rstrip(self._breaks)
+        sure = thought.removesuffix(_start_of(closer, thought)).rstrip(self._breaks)
         self._held = thought[len(sure) :]
         return sure, ""
 
