@@ -39,6 +39,11 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [One rule for admission](decisions/admission.md) | 2027-01-07 | `head` | In part: [The next entry](decisions/one-admission-rule.md) replaced its order and its preemption |
 | [Stalls and learnt costs](decisions/stalls-and-learnt-costs.md) | 2027-01-10 | `head` | Stands |
 | [Late prompts behind a shut door](decisions/late-prompts-behind-a-shut-door.md) | 2027-01-10 | `head` | Stands |
+| [One door and one line for all tenants](decisions/one-door-for-all-tenants.md) | 2027-01-10 | `head` | Stands |
+| [Leads, and how many microbatches a stalled ring can use](decisions/leads-and-stalls.md) | 2027-01-10 | `head` | Stands |
+| [The head's turn-round, and prefill that runs ahead](decisions/turn-round.md) | 2027-01-10 | `host` | Stands |
+| [The reload's tail](decisions/the-reload-s-tail.md) | 2027-01-10 | `gateway` | Stands |
+| [How long streams pause when a cell loses machines](decisions/pauses-in-a-cell.md) | 2027-01-10 | `gateway` | Stands |
 | [Flex work rides in the prefill lane](decisions/flex.md) | 2027-01-10 | `head` | Stands |
 | [Late prompts get what the others leave](decisions/one-admission-rule.md) | 2027-01-08 | `head` | In part: The [self-clocked head](decisions/self-clocked-head.md) replaced its limits |
 | [An answer that has begun finishes, in a cache that is kept full](decisions/full-cache.md) | 2027-01-06 | `head` | Stands |
@@ -230,6 +235,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [One ring at 0.14.0: a reload, overload, a lost host and flex work](measurements/ring-0.14.0.md) | 2027-01-10 |  |
 | [The last release, beside 0.10.0](measurements/final-release.md) | 2027-01-10 |  |
 | [What the first fixes of 0.15.0 cost](measurements/cost-of-the-first-fixes.md) | 2027-01-10 |  |
+| [The cell at its limits](measurements/the-cell-at-its-limits.md) | 2027-01-10 | 84 rings, before and after the speed work of 0.15.0 |
 
 ## Reviews
 
@@ -260,6 +266,8 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The final record](reviews/final-record.md) | 2027-01-10 | The five promises, at 800 sessions and on each store |
 | [A last reading of 0.14.0](reviews/second-reading-of-0.14.0.md) | 2027-01-10 | The changed checks, and tests that fail by chance |
 | [The independent check of 0.12.0](reviews/check-of-0.12.0/README.md) | 2027-01-10 | With its scripts, and the changed fault tests |
+| [Tests that failed now and then, in 0.15.0](reviews/flaky-tests-of-0.15.0.md) | 2027-01-10 |  |
+| [The unsteady tests that changed for 0.15.0](reviews/unsteady-tests-changed-for-0.15.0.md) | 2027-01-10 |  |
 | [The finds of 0.8.0 and 0.10.0, run again](reviews/earlier-finds-again.md) | 2027-01-10 | No script shows its bug on 0.14.0 |
 | [The final record of the new features](reviews/final-record-of-features.md) | 2027-01-10 | Early replays, flex work, upgrades, a real model and installs, with its scripts |
 | [The testers' finds for 0.15.0](reviews/finds-of-0.15.0/README.md) | 2027-01-10 |  |

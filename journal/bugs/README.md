@@ -158,6 +158,10 @@ and not all of those have an entry.
 - [A rollback refused resumed streams on the very weights that it returned to](loads/rollback-refuses-its-own-weights.md)
 - [`serving` was reported while a cut-off gateway used the old weights](loads/serving-ignores-a-silent-gateway.md)
 - [New chats with worked examples kept getting the old weights](loads/worked-examples-keep-old-weights.md)
+- [A prompt that could not start kept another generation's prompts waiting](loads/barred-prompt-starves-a-generation.md)
+- [The checker missed two ways in which an operator ends a load](loads/checker-missed-two-unloads.md)
+- [A rollback waited for an earlier generation's drain](loads/rollback-waits-for-a-long-drain.md)
+- [The simulator's checker dated an unload too early](loads/the-checker-dated-an-unload-too-early.md)
 
 ## The store and its leader
 
@@ -293,6 +297,7 @@ and not all of those have an entry.
 - [A loader with a turn on a former primary kept the nodes that dialled it](store/turn-on-a-former-primary-keeps-nodes.md)
 - [`unload` waited while PostgreSQL was down or full](store/unload-waits-for-postgresql.md)
 - [A zeroed sector in a copy of the log crashed its node at every start](store/zeroed-sector-crashes-a-node.md)
+- [A crash in mid-commit and a damaged rollback journal left a wrong cache](store/damaged-rollback-journal.md)
 
 ## Usage and bills
 
@@ -407,7 +412,7 @@ and not all of those have an entry.
 - [Under a slow clock, a final period had not ended](usage/slow-clock-called-a-final-period-unfinished.md)
 - [A day that had not ended was exported as complete](usage/unfinished-day-was-complete.md)
 - [Flex work that waited in its gateway was never billed](usage/waiting-flex-work-never-billed.md)
-- [What a node does after it is written off is in no gap (open)](usage/work-after-a-write-off-is-in-no-gap.md)
+- [What a node did after it was written off was in no gap](usage/work-after-a-write-off-is-in-no-gap.md)
 
 ## Resends and idempotency keys
 
@@ -444,6 +449,8 @@ and not all of those have an entry.
 - [A key gets 410 if its gateway died between binding and answering (open)](resends/key-of-a-gateway-that-died-unanswered.md)
 - [The last second's keys could be lost with no mark to show it](resends/last-keys-have-no-mark.md)
 - [After a fast clock is corrected, no begun stream can be resumed](resends/corrected-clock-refuses-every-resume.md)
+- [A stream with a copy was decoded again](resends/copy-dropped-while-the-link-was-full.md)
+- [A resumed stream was refused after waiting for a minute](resends/resumed-stream-refused-after-its-wait.md)
 
 ## The gateway
 
@@ -551,6 +558,12 @@ and not all of those have an entry.
 - [With a short `stall_s`, a reload cut begun flex streams](admission/reload-cuts-begun-flex-streams.md)
 - [A replay and a queued prompt waited for each other for a minute](admission/replay-waits-for-a-barred-prompt.md)
 - [After a lost host, one tenant's short prompts stopped every stream](admission/resumed-prompts-pass-all-streams.md)
+- [One tiny prompt of another head slowed every stream for 10 s](admission/another-heads-prompt-slows-streams.md)
+- [Many tenants hid an overload, and slowed each other's streams](admission/many-tenants-hide-an-overload.md)
+- [After two losses, prompts were refused just before their turn](admission/refused-just-before-their-turn.md)
+- [Replays waited behind the prompts of hundreds of tenants](admission/replays-wait-behind-many-tenants.md)
+- [A ring with one slow layer a stage missed its gap for nearly every stream](admission/stages-of-one-slow-layer.md)
+- [A ring with a slow stage and stalls refused nearly every request](admission/stalls-hide-a-slow-stage.md)
 
 ## Hosts, standbys and moves
 
@@ -622,6 +635,8 @@ and not all of those have an entry.
 - [A pause during a live move replayed every draining stream](hosts/pause-in-a-move-replays-streams.md)
 - [A stage restarted for ever on the damaged weights that it shared](hosts/restart-takes-the-damaged-weights-again.md)
 - [The host tier counted a place twice if one order named it twice](hosts/tier-counts-a-place-twice.md)
+- [A dial that was cancelled as it succeeded left its link open](hosts/a-cancelled-dial-leaves-its-link-open.md)
+- [Every event at a head walked all of its streams](hosts/every-event-walked-all-streams.md)
 
 ## Models, schemas and tools
 
@@ -713,6 +728,7 @@ and not all of those have an entry.
 - [A line break after a call forced another call](models/white-space-forces-another-call.md)
 - [A long prompt overflowed a thread's stack](models/long-prompt-overflows-a-stack.md)
 - [A thinking budget cut a character in two](models/thinking-budget-cuts-a-character.md)
+- [A later block of thinking came back as content, even with thinking hidden](models/later-thinking-was-not-hidden.md)
 
 ## Upgrades
 
@@ -800,6 +816,7 @@ and not all of those have an entry.
 - [A repeated keyed `forget` acted again](commands/repeated-forget-acts-again.md)
 - [The manual's `lm_eval` command got a 401](commands/scoring-snippet-sends-no-key.md)
 - [A swap's time left ran out early, and then counted up](commands/swap-s-time-left-counts-up.md)
+- [`bench` crashed if its meters started after a short window had ended](commands/bench-divides-by-an-empty-window.md)
 
 ## Weights and their sources
 
@@ -852,6 +869,8 @@ and not all of those have an entry.
 - [A plan whose source had gone could hardly be amended](weights/amendment-needs-its-source.md)
 - [Three fetches failed though the weights could be had](weights/fetch-fails-while-it-could-go-on.md)
 - [The weights for a rollback were lost with a replaced host](weights/rollback-lost-with-a-replaced-host.md)
+- [New weights under an old manifest and the same validator were not noticed](weights/same-validator-kept-old-weights.md)
+- [A standby with a slow link set the pace of every load](weights/slow-standby-sets-the-pace.md)
 
 ## Clients and transports
 
@@ -882,6 +901,7 @@ and not all of those have an entry.
 - [`reference` broke a response over several lines](clients/reference-breaks-a-response-over-lines.md)
 - [Streams died on a gateway that had lost the cluster, beside a sound one](clients/stream-stays-on-a-cut-off-gateway.md)
 - [`batch` locked itself up at about 4,000 requests, and blamed a healthy gateway](clients/thousands-of-requests-starve-the-transport.md)
+- [A cut within a write looked whole behind a proxy that hides cuts](clients/cut-within-a-write.md)
 
 ## Security
 

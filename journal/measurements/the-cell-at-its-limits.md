@@ -103,3 +103,69 @@ A gateway took 0.47 of a core, and 0.40 more in the kernel and the tunnel. The l
 5. **A tenth of the lost rings' streams waited until the partition had healed.**
 6. **4,631 requests got a 200 and then `overloaded`.**
 7. Seven flex requests had no token after 900 s, when the client gave up. The rings were full throughout, so that breaks no promise.
+
+## After: `ed7b779c`
+
+This has all the speed work, so no gain here belongs to one change. The cell, the load and the scenes' times were as before, with new machines and a new seed. The run took 218 core-hours.
+The median ring's machine had 1.2 to 1.5% stolen, the worst 32 to 45%, and 11 to 13 machines had over 5%. **The targets were set on machines with 9 to 12% stolen, so these had it easier.**
+On the other hand, tenants share no cache, so 1,200 of them need a fifth more prefill than three (simulated), which lowers the limits below by about a tenth.
+**None of 1,014,537 answers and 1,015,777 bills was wrong, and no stream was lost.**
+
+| | Before | After | Target | Limit | Ratio |
+|---|---|---|---|---|---|
+| Steady: good | 79.8% | **99.0%** | 95% | | |
+| A whole reload: good; in the worst 10 s | 46.0%; 19% | **90.3%**; 62% | 90% | | |
+| ... its length | 346 s | **263 s** | 200 s: missed | 89 s | 3.0 |
+| ... until the switch | 49 s | 61 s | | 12 s | 5.1 |
+| ... good tokens/s | 117,000 | 237,000 | | 401,000 | 1.7 |
+| A lost host's streams within 2 s; the third is a head | 84, 84, 57% | **98.3, 98.3, 98.0%** | 95% | | |
+| Overload at 420,000 with five retries: good tokens/s | 9,800 | 316,000 | | 464,000 | 1.5 |
+| ... later turns' tries that were good | 3% | 85% | | | |
+| ... back over 90% once the load has fallen | Not in 60 s | 10 s | | | |
+| Steady: typical first token; slowest 1% | 1.31 s; 12.9 s | 0.62 s; 1.8 s | | 0.25 s | 2.5 |
+| Steady: typical gap; slowest 1% | 189; 266 ms | 190; 207 ms | | 96.5 ms | 2.0 |
+| The reload: typical first token; slowest 1% | 1.90 s; 24.3 s | 1.33 s; 9.4 s | | | |
+| The head's thread, steady; in the reload, cores | 0.57; 0.63 | 0.34; 0.43 | | | |
+
+The two overloads began differently: the first ran into a cell that had not recovered from losing a tenth, and the second into a sound one. The second's first 20 s were
+also helped by the streams' ramp. Its last 30 s had 33 to 37% of all tries good. **The loss of a tenth was not repeated,** so the fixes for the lost stream and for the replays that waited are shown only by tests and simulation.
+
+| By time stolen | Rings | Tokens/s a ring, steady | Devices compute | Good: before, after | Rings in the reload | Good there: before, after |
+|---|---|---|---|---|---|---|
+| Under 2% | 49 | 3,336 | 92% | 84.5, 99.5% | 50 | 58, 92% |
+| 2 to 5% | 23 | 3,109 | 90% | 80.6, 99.5% | 23 | 49, 91% |
+| 5 to 15% | 8 | 2,783 | 88% | 71.7, 98.5% | 4 | 49, 87% |
+| 15 to 30% | 3 | 1,779 | 74% | 67.3, 84.0% | 5 | 36, 76% |
+| More | 1 | 639 | 51% | None, 48% | 2 | None, 45% |
+
+These shares are of the admitted requests. Flex work fills part of the devices' time. In the overload, the sound rings gave 4,620 tokens/s.
+
+| Phase | Half, 90% and the last, s | Computing; waiting for a core, of 6 | Why the last were last |
+|---|---|---|---|
+| Fetch | **32.9, 33.3, 33.7** | 3.4; 2.0 | They waited for one host, which had 64% stolen. Those ahead of it in the chain had finished by 12 s |
+| Stage | 42.0, 42.8, 43.4 | 3.1; 0.9 | They had fetched last |
+| Start | 46.5, 46.8, 48.1 | 3.2; 1.1 | |
+| Trial | Under 52 on 79 rings; 57 | 3.1; 1.2 | Five sound rings, for a cause that we did not trace. The switch came 12.5 s after the last start, where it was 22.5 |
+| Switch | 62.2, 63.0, 64.7 | 3.4; 1.4 | |
+| Drain | 216, 228, **261** | 3.3; 1.4 | More work: each of the last three had just emptied when it took one more turn, at about 217 s. That was mended after the run. The fourth ended at 241 s |
+
+Nothing waited for a disk, and a ring's machine sent 1 MB/s outside the fetch.
+
+## What stands in the way
+
+1. **The reload's length.** An answer of 800 tokens at the target's 193 ms takes 155 s, and half the rings drained just that long after the switch. So 200 s needs the switch by 45 s and no tail.
+   This run had 61 s and a tail of 46 s. The starved host and the three late turns cost about 20 s each.
+2. **The minute after the switch** had 64 to 85% good, mostly from late first tokens. The new generation starts with no cache, on devices that are already 90% busy.
+3. **The ledger is the first shared part to fill.** It took 0.97 of a core at 1,500 requests a second, and a usage report took 7 s. Three quarters of its samples were in booking, with no function above a fifth.
+   It books in larger transactions as it falls behind, and every bill was right. A benchmark of booking alone showed no change since 0.14.0 (14.4 and 14.3 s), and 15% more with 1,200 tenants.
+4. **Starved gateways raise false alarms.** Gateways left a ring early 1,832 times, of which about 290 were the three real losses. Three gateway machines, with 14 to 33% stolen, had 47% of all. Clients also resumed 543 streams in the steady minute, with no fault.
+   Up to 14 of the 96 gateways said that they were full.
+5. `status` showed `streams_cut` once in the reload, although no client lost a stream. We did not trace it.
+
+## Wrong guesses
+
+- We blamed the ledger's cost on this round's page checksums. They take 5% of booking.
+- We expected the messages between 96 gateways and 84 heads to be the head's largest cost. It was one scan, and tokens are already joined.
+- We started the first run without reading that the scan had just been found and mended on one machine.
+- A benchmark that was to tell the tenants', flex work's and the gateways' shares apart on one ring was set up wrongly: its warm-up was too short to reach capacity, and its flex case did not start.
+  It showed only that 64 gateways added 170 to 360 ms to the first token before the scan was removed, and 26 to 66 ms after.
