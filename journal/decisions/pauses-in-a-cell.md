@@ -46,6 +46,10 @@ At most 3% of the rings are left early in 3 s, as before. `false-alarm` and `sic
 
 If every real gateway had noticed at the first report, the three losses would have had 93, 94.5 and 99% within 2 s, by the fit.
 
+**The next real run had 98.3, 98.3 and 98.0%,** with medians of 0.96, 1.00 and 1.17 s and about 1% stolen. Its gateways left the lost rings after 0.51, 0.50 and 0.43 s.
+The cell was also far less strained by then, through other changes, so not all of that gain is from these. In the whole run, gateways took about 6,400 sessions off rings that were not lost,
+which is as much as ten false alarms. It lost no tenth of the cell, and no gateway.
+
 ### Choosing a ring
 
 `experiments/replay_herds.py` has the real rule, on rings as starved as those of [the earlier run](../measurements/where-the-time-goes-cell.md). Each figure is a mean of five seeds.
