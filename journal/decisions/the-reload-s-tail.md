@@ -26,7 +26,7 @@ The older rules still apply. There are three exceptions, each from a measurement
 
 ## How it was measured
 
-**Every figure here is simulated.** `experiments/whole_reloads.py` runs the real gateway, head and agent cores with trials, drains and starved machines, and 19 s for loading.
+**Every figure is simulated, except under [At full size](#at-full-size).** `experiments/whole_reloads.py` runs the real gateway, head and agent cores with trials, drains and starved machines, and 19 s for loading.
 Four rings of 12 stages took over 10 minutes a run, so the cell has five rings of 4 stages, each with a third of a real ring's capacity. They lose 1 to 50% of their time, and 30 to 60% in spells.
 It has 1,200 tenants, room for two generations, and about as much load as it can carry. Five rings understate the slowest of 84.
 
@@ -45,6 +45,18 @@ Their good shares went from 86.6 to 86.2, from 79.9 to 81.4, and from 75.4 to 71
 | One ring with room for two, at 3,780 and 4,420 tokens/s | 100; 282 s, and 96.6; 292 s | The same |
 | One ring on 73 GB at 4,100: a reload, and a second as soon as it has ended | | 98.7; 174 s, and 97.6; 174 s |
 | The same, with the second given as soon as the first serves | | 98.8; 174 s, and 98.5; 311 s, of which it waits 134 |
+
+## At full size
+
+One run of 84 rings at `ed7b779c`, with about 1% stolen on the median machine, was 90.3% good through a reload of 263 s. It had the other changes of this release too. **So the target of 200 s is missed.**
+The median drain took 155 s, which is one longest answer, and had taken 234. The rest:
+
+| Cause | Seconds |
+|---|---|
+| A host with 64% stolen had its weights after 12 s, and the next in its chain after 33. Only a standby is ever sent to a chain's end | 20 |
+| Five rings' trials ended up to 10 s after their stages had started. We did not trace why | About 7 |
+| A slow ring gave answers of 800 tokens at 230 ms | 25 |
+| Three rings each took a turn of about 200 tokens as their last answer ended. The rule takes a count of 0 tokens left as unknown | 20 |
 
 ## Wrong guesses
 
