@@ -510,6 +510,7 @@ and not all of those have an entry.
 - [The rate counted some prompts twice, and flex work took all of it](gateway/rate-counts-prompts-twice.md)
 - [With many tenants, each scrape stopped every stream](gateway/scrape-stops-every-stream.md)
 - [Bodies in tiny chunks stopped every stream](gateway/tiny-chunks-stop-every-stream.md)
+- [A gateway read its machine's id on its event loop](gateway/machine-id-was-read-on-the-loop.md)
 
 ## Admission and tenants' shares
 

@@ -31,3 +31,9 @@ These were left as they are. Each failed only with several times more work than 
 | `test_the_runbook_works_from_top_to_bottom` | Its one earlier failure left no log, and two disturbed runs passed. Its `status --check` fails on any problem that a starved machine adds |
 
 **Not tried.** Most slow tests were not run. Five stored clusters in `tests/migrate/written` pass the age of one day on 2027-01-11, and their tests then take other branches. No run was made at that age.
+
+## Counting descriptors in a shared process
+
+`test_a_start_that_runs_out_of_descriptors_keeps_none` failed once in a full run, with one descriptor too many. It counted those of the test's worker, where earlier tests
+leave threads that read a cluster's files again and again. With three such threads added, 5 of 16 cases failed. It now counts in a new process, and demands an equal count.
+With the same threads, none of 16 failed. With a leak put into `Children.fork`, it fails. That such a thread caused the one failure is inferred.

@@ -2,10 +2,12 @@
 
 import asyncio
 import gc
+import multiprocessing
 import os
 import resource
 import subprocess
 import sys
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from unittest.mock import AsyncMock, Mock
 
@@ -77,13 +79,19 @@ def room_for(files):
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
 
 
-@pytest.mark.parametrize("files", range(4))
-def test_a_start_that_runs_out_of_descriptors_keeps_none(files):
+def descriptors_kept_by_a_failed_start(files):
     gc.collect()  # Or what `room_for` collects could hide a leak.
     before = psutil.Process().num_fds()
     with pytest.raises(OSError, match="Too many open files"), room_for(files):
         Children(None, None).spawn(Inspect("", PIN, []), [0], print, print, print)
-    assert psutil.Process().num_fds() <= before
+    return psutil.Process().num_fds() - before
+
+
+@pytest.mark.parametrize("files", range(4))
+def test_a_start_that_runs_out_of_descriptors_keeps_none(files):
+    """In a new process, since earlier tests leave threads here that open files now and then."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
+        assert process.submit(descriptors_kept_by_a_failed_start, files).result() == 0
 
 
 def test_a_check_of_weights_that_cannot_start_is_answered():

@@ -126,6 +126,7 @@ class Shell:
     def __init__(self, identity: Identity, settings: Settings) -> None:
         self._identity = identity
         self._settings = settings
+        self._machine = machine_id()
         known = settings.state.read()
         self._core = Gateway(clock.now(), Random(), known, _conversations(), identity.cluster.id)
         if keys := settings.access.keys:
@@ -302,7 +303,7 @@ class Shell:
                 self._site.fail(instruction)
             case ToLoader(message):
                 if isinstance(message, Join):
-                    message = replace(message, machine=machine_id())
+                    message = replace(message, machine=self._machine)
                 if isinstance(message, GatewayStatus):
                     message = replace(message, fetching=self._settings.courier.stock.status)
                     self._memos.note(self._core.rings.in_force)
