@@ -15,7 +15,7 @@ Stolen time is drawn as stops of 7 to 12 ms for each host. That is a guess, and 
 ## The cause
 
 Stalls lengthen a trip, so the head made microbatches smaller and more. But a stalled microbatch holds up those behind it, and the head counted that wait as overhead too. So it made
-them smaller still. With a third stolen and 500 streams it settled at 18 microbatches and a gap of 233 ms, where 8 give 195. Prefill had no time left, and the overhead soon made the head give up its target.
+them smaller still. With a third stolen and 500 streams it settled at 18 microbatches and a gap of 233 ms, where 8 give about 195. The rule below settles at 9 or 10, and 192 to 200 ms, so that scene is at the edge of its target. Prefill had no time left, and the overhead soon made the head give up its target.
 A trace of real processes showed the same: 38 of a trip's 95 lost ms were spent behind other microbatches.
 
 These are gaps in ms, and in brackets first tokens in s, with the count forced (cores):

@@ -28,6 +28,9 @@ On real processes, `bench cell --rings 1 --rate 2900 --layers 12 --batch-ms 8 --
 
 An earlier run of this fix alone, on disturbed cores with 2.4% stolen, was 94.4% good at 2,967, against 0.2%.
 
-**Test.** `test_a_ring_of_one_slow_layer_a_stage_is_on_time_as_one_of_eight_quick_ones_is`.
+**A fault in the first fix.** It judged a ring by the trip of its least full prefill step. Quick stages whose rows look free have steps of thousands of rows, so `saturate` passed for
+a slow ring, and its median first token went from 0.25 s to about 1. A benchmark against 0.14.0 showed that. A ring is now judged by its fixed costs, and one run gave 0.30 s for 0.71.
+
+**Tests.** `test_a_ring_of_one_slow_layer_a_stage_is_on_time_as_one_of_eight_quick_ones_is` and `test_quick_stages_whose_rows_look_free_keep_no_prefill_waiting`.
 
 **Cost.** When such a ring's last stream ends, the next prompt may wait for one lap. Other rings send no forecast, and are unchanged.

@@ -181,7 +181,7 @@ class Budget:
     @cached_property
     def is_coarse(self) -> bool:
         """Whether stages cannot pause, and even the least full prefill step is too long."""
-        trip_s = self.costs.trip.step(self.least_step_rows)
+        trip_s = SHORTEST_STEP * self.costs.trip.fixed_s  # A quick stage's rows may look free.
         return self.costs.layers < 2 and trip_s > self._harmless_trip_s
 
     def step_rows(self, load: Load) -> float:
