@@ -102,6 +102,14 @@ def test_turns_that_wait_in_the_old_ring_s_queue_give_later_ones_no_more_time():
     assert goes_to(rig, 1001, max_tokens=700) == 2
 
 
+def test_no_long_turn_goes_to_a_ring_that_has_just_emptied():
+    rig = placing()
+    turn(rig, 1000)
+    switch(rig, **BUSY)
+    rig.report(1, "a")
+    assert goes_to(rig, 1000, max_tokens=200) == 2
+
+
 def test_while_memory_is_short_no_turn_prolongs_the_drain_and_none_waits_for_it():
     rig = placing()
     for words in 3000, 3001, 3002:
