@@ -56,7 +56,7 @@ The median drain took 155 s, which is one longest answer, and had taken 234. The
 | A host with 64% stolen had its weights after 12 s, and the next in its chain after 33. Only a standby is ever sent to a chain's end | 20 |
 | Five rings' trials ended up to 10 s after their stages had started. We did not trace why | About 7 |
 | A slow ring gave answers of 800 tokens at 230 ms | 25 |
-| Three rings each took a turn of about 200 tokens as their last answer ended. The rule takes a count of 0 tokens left as unknown | 20 |
+| Three rings each took a turn of about 200 tokens as their last answer ended. The rule took a count of 0 tokens left as unknown. That was mended after the run, and not timed | 20 |
 
 ## Wrong guesses
 

@@ -106,6 +106,7 @@ def test_no_long_turn_goes_to_a_ring_that_has_just_emptied():
     rig = placing()
     turn(rig, 1000)
     switch(rig, **BUSY)
+    rig.report(1, "a", running=1, tokens_left=5)
     rig.report(1, "a")
     assert goes_to(rig, 1000, max_tokens=200) == 2
 

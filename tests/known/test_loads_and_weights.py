@@ -10,7 +10,7 @@ from ringserve.head.tier.index import Index
 from ringserve.loader.rollout import copies
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.values import PlanError
-from ringserve.protocol.weights import Share
+from ringserve.protocol.weights import Route, Share
 from ringserve.weights.choices import Choices, Miss, Search, Supplier
 from ringserve.weights.pinning import read_plan
 from tests.backends.models import tiny_model
@@ -112,3 +112,14 @@ def test_conversations_that_return_in_a_fixed_order_get_some_hits_from_a_full_ca
         hits += index.length(digests.__getitem__, 10)
         index.extend(digests.__getitem__, 10, 0)
     assert hits
+
+
+@known("hosts wait for the one ahead of them for as long as it sends any bytes")
+def test_a_host_turns_away_from_a_ring_s_host_that_passes_weights_on_very_slowly():
+    pin, starved = pin_of("a"), Supplier("host", "h2")
+    first, *_, last = pin.inventory.pieces
+    routes = dict.fromkeys(range(pin.layers), Route(2, ("h2", "h1")))
+    choices = Choices(Share(1, "https://bucket/a", pin, frozenset(range(pin.layers)), routes))
+    for second in range(3600):
+        choices.fed(first, starved, second)
+    assert choices.next_supplier(Search(last), 3600) != starved
