@@ -872,6 +872,7 @@ and not all of those have an entry.
 - [The weights for a rollback were lost with a replaced host](weights/rollback-lost-with-a-replaced-host.md)
 - [New weights under an old manifest and the same validator were not noticed](weights/same-validator-kept-old-weights.md)
 - [A standby with a slow link set the pace of every load](weights/slow-standby-sets-the-pace.md)
+- [A starved host sets the pace of its chain](weights/starved-host-sets-the-pace.md)
 
 ## Clients and transports
 

@@ -44,7 +44,7 @@ Each cell gives when half, 90% and the last had finished, in seconds from the co
 | Fetch | 504 hosts | 6.2, 7.0, 7.2 | 10.7, 12.9, 13.8 | 10.2, 13.7, 14.3 | They waited for others, at the end of a chain of 84 |
 | Stage | 84 rings | None | 20.1, 22.6, 23.4 | 19.5, 23.5, 24.0 | They had fetched last |
 | Start | 504 hosts | 17.8, 18.0, 18.1 | 26.0, 26.3, 26.5 | 26.6, 26.7, 27.0 | Slower machines, by half a second |
-| Trial | 84 rings | Under 20 | 28.5, **41.9, 47.5** | 32, 42, 46 | Not slower machines: the last three had under 1% stolen. All 84 wait for the last |
+| Trial | 84 rings | Under 20 | 28.5, **41.9, 47.5** | 32, 42, 46, of the 40 that were sampled | Not slower machines: the last three had under 1% stolen. All 84 wait for the last |
 | Switch | 84 rings | 21.1, 21.2, 21.4 | 51.4, 52.4, 59.1 | 49.6, 50.4, 52.8 | |
 | Drain | 84 rings | None | **283, 316, 345** | 296, 387, 399 | More work: later turns stay for 270 s, and then have their whole answer. The second also met the fault and the overload |
 
@@ -107,7 +107,7 @@ A gateway took 0.47 of a core, and 0.40 more in the kernel and the tunnel. The l
 ## After: `ed7b779c`
 
 This has all the speed work, so no gain here belongs to one change. The cell, the load and the scenes' times were as before, with new machines and a new seed. The run took 218 core-hours.
-The median ring's machine had 1.2 to 1.5% stolen, the worst 32 to 45%, and 11 to 13 machines had over 5%. **The targets were set on machines with 9 to 12% stolen, so these had it easier.**
+When steady and in the reload, the median ring's machine had 1.2 to 1.5% stolen, the worst 32 to 45%, and 11 to 13 machines had over 5%. Other scenes reached 51%, and 16 machines. **The targets were set on machines with 9 to 12% stolen, so these had it easier.**
 On the other hand, tenants share no cache, so 1,200 of them need a fifth more prefill than three (simulated), which lowers the limits below by about a tenth.
 **None of 1,014,537 answers and 1,015,777 bills was wrong, and no stream was lost.**
 
@@ -126,6 +126,9 @@ On the other hand, tenants share no cache, so 1,200 of them need a fifth more pr
 | Steady: typical gap; slowest 1% | 189; 266 ms | 190; 207 ms | | 96.5 ms | 2.0 |
 | The reload: typical first token; slowest 1% | 1.90 s; 24.3 s | 1.33 s; 9.4 s | | | |
 | The head's thread, steady; in the reload, cores | 0.57; 0.63 | 0.34; 0.43 | | | |
+
+The targets are this round's, which are lower than the last run's 97% through a reload, and than the 99% by which `verdicts` still fails both scenes.
+**The reload meets its 90% only just.** A reload is scored until 30 s after its end, and its 263 s alone were about 89.3% good.
 
 The two overloads began differently: the first ran into a cell that had not recovered from losing a tenth, and the second into a sound one. The second's first 20 s were
 also helped by the streams' ramp. Its last 30 s had 33 to 37% of all tries good. **The loss of a tenth was not repeated,** so the fixes for the lost stream and for the replays that waited are shown only by tests and simulation.
@@ -147,7 +150,7 @@ These shares are of the admitted requests. Flex work fills part of the devices' 
 | Start | 46.5, 46.8, 48.1 | 3.2; 1.1 | |
 | Trial | Under 52 on 79 rings; 57 | 3.1; 1.2 | Five sound rings, for a cause that we did not trace. The switch came 12.5 s after the last start, where it was 22.5 |
 | Switch | 62.2, 63.0, 64.7 | 3.4; 1.4 | |
-| Drain | 216, 228, **261** | 3.3; 1.4 | More work: each of the last three had just emptied when it took one more turn, at about 217 s. That was mended after the run. The fourth ended at 241 s |
+| Drain | 216, 228, **261** | 3.3; 1.4 | More work: each of the last three had just emptied when it took one more turn, at about 217 s. That was mended after the run, unless the gateway never saw that ring at work in its drain, and was not timed. The fourth ended at 241 s |
 
 Nothing waited for a disk, and a ring's machine sent 1 MB/s outside the fetch.
 
@@ -155,7 +158,7 @@ Nothing waited for a disk, and a ring's machine sent 1 MB/s outside the fetch.
 
 1. **The reload's length.** An answer of 800 tokens at the target's 193 ms takes 155 s, and half the rings drained just that long after the switch. So 200 s needs the switch by 45 s and no tail.
    This run had 61 s and a tail of 46 s. The starved host and the three late turns cost about 20 s each.
-2. **The minute after the switch** had 64 to 85% good, mostly from late first tokens. The new generation starts with no cache, on devices that are already 90% busy.
+2. **The minute after the switch** had 64 to 91% good, mostly from late first tokens. The new generation starts with no cache, on devices that are already 90% busy.
 3. **The ledger is the first shared part to fill.** It took 0.97 of a core at 1,500 requests a second, and a usage report took 7 s. Three quarters of its samples were in booking, with no function above a fifth.
    It books in larger transactions as it falls behind, and every bill was right. A benchmark of booking alone showed no change since 0.14.0 (14.4 and 14.3 s), and 15% more with 1,200 tenants.
 4. **Starved gateways raise false alarms.** Gateways left a ring early 1,832 times, of which about 290 were the three real losses. Three gateway machines, with 14 to 33% stolen, had 47% of all. Clients also resumed 543 streams in the steady minute, with no fault.

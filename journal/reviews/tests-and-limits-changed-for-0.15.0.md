@@ -115,3 +115,15 @@ Each rejection went to its author. This table does not say what became of them.
 | 0.14.0 and 0.15.0 refuse each other's resumed streams if thinking is hidden. | Rejected. The two must run together, and the filter could wait for the upgrade's last step. |
 | An exact clone of a gateway cannot be told from a reboot. | Rejected as a limit. A lease that is tied to a boot would cost only a wait. It stays an open bug. |
 | The known issue of a rollback beside a drain was deleted. | Rejected. The rejected weights still take new requests if the earlier drain is expected to end first. With no `max_tokens` that is a guess. |
+
+## The last changes, to `08d6af4f`
+
+Another model read these, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| The answers to the six objections above. | All are met. A Python client that accepts no gzip has no test. |
+| The test of leaked descriptors counts in a new process. | Stricter. |
+| The test of a rollback beside a shorter drain lost its check that the rollback finishes. | Rejected, and restored. |
+| A ring that has just emptied takes no long turn. | Incomplete. A gateway that never saw the ring at work in its drain can still give it one. |
+| The figures of the two runs of 84 rings. | Five statements were wrong or lacked a condition, and were corrected. |

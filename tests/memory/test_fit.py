@@ -106,6 +106,13 @@ def test_such_a_rollback_is_a_swap_if_that_drain_would_take_longer():
     assert generations(world) == {4}
 
 
+def test_such_a_rollback_finishes_after_a_shorter_drain():
+    world = rolled_back_beside_a_drain(100)
+    world["g1"].busy = False
+    world.run(20)
+    assert generations(world) == {4}
+
+
 @known("it waits for a drain that seems to end sooner, and the rejected weights serve meanwhile")
 def test_such_a_rollback_stops_the_rejected_weights_beside_a_shorter_drain_too():
     assert not rolled_back_beside_a_drain(100).routes()
