@@ -8,6 +8,7 @@ and not all of those have an entry.
 ## Loads, rollbacks, canaries and drains
 
 - [An amendment of a rollback ignored `rings_at_a_time`](loads/amended-rollback-stops-all-rings.md)
+- [Older weights answered new conversations after `serving` (open)](loads/older-weights-answer-after-serving.md)
 - [An amendment did not stop a move that it contradicted](loads/amendment-ignores-a-move.md)
 - [`--amend --keep-hosts` moved a canary](loads/amendment-moves-canary.md)
 - [An amendment from another folder could not move off a dead host](loads/amendment-needs-dead-host.md)
@@ -515,6 +516,7 @@ and not all of those have an entry.
 ## Admission and tenants' shares
 
 - [A tenant's new requests take the places of its cut streams](admission/cut-stream-loses-its-place.md)
+- [The one door sheds tenants that are within their shares (open)](admission/one-door-sheds-the-wrong-tenants.md)
 - [A burst of short prompts froze the head](admission/burst-freezes-head.md)
 - [A canary doubled a tenant's limits](admission/canary-doubles-limits.md)
 - [Choices of a long cached prompt froze the head](admission/choices-of-long-prompts-freeze-head.md)
