@@ -1,6 +1,6 @@
 # The testers' finds for 0.15.0
 
-Eight testers, all models that wrote none of the code, ran the unchanged programs as separate processes. Each folder's `FINDS.md` has its
+Nine testers, all models that wrote none of the code, ran the unchanged programs as separate processes. Each folder's `FINDS.md` has its
 bugs, what held, and the leads that were left. [The bugs' entries](../../bugs/README.md) have the fixes, and [the README](../../../README.md#known-issues) what is still open.
 
 | Folder | What was tested | Finds |
@@ -13,6 +13,7 @@ bugs, what held, and the leads that were left. [The bugs' entries](../../bugs/RE
 | [`fix-ring-loads`](fix-ring-loads/FINDS.md) | The fixes to rings and loads | 8 |
 | [`fix-guards`](fix-guards/FINDS.md) | The fixes to keys, tokens and limits | 6 |
 | [`fix-wrong-answers`](fix-wrong-answers/FINDS.md) | The later fixes to cut streams, hidden thinking, gaps, caches, manifests and clones | 4 |
+| [`fix-speed`](fix-speed/FINDS.md) | The changes to admission, the schedule, drains and failover | 3 |
 
 A script takes the program from `RINGSERVE`. It exits with 1 if its bug shows, 0 if the product is right, and 2 if its harness failed.
-`--control` leaves the trigger out. The fixes for the last five folders' finds have had no tester of their own.
+`--control` leaves the trigger out. The fixes for the last six folders' finds have had no tester of their own.
