@@ -1,4 +1,4 @@
-# t-speed's finds, at 4e333150
+# The speed work, at `4e333150`
 
 The scripts run as root, in namespaces of their own. They exit 1 if the bug shows, and `--control` leaves the trigger out.
 `cluster.py`, `oracle.py` and `tiny.py` are earlier testers'. Causes are from reading. No fix was tried.
