@@ -8,7 +8,7 @@ and not all of those have an entry.
 ## Loads, rollbacks, canaries and drains
 
 - [An amendment of a rollback ignored `rings_at_a_time`](loads/amended-rollback-stops-all-rings.md)
-- [Older weights answered new conversations after `serving` (open)](loads/older-weights-answer-after-serving.md)
+- [Older weights answered new conversations after `serving`](loads/older-weights-answer-after-serving.md)
 - [An amendment did not stop a move that it contradicted](loads/amendment-ignores-a-move.md)
 - [`--amend --keep-hosts` moved a canary](loads/amendment-moves-canary.md)
 - [An amendment from another folder could not move off a dead host](loads/amendment-needs-dead-host.md)

@@ -1,4 +1,4 @@
-# Older weights answered new conversations after `serving` (open)
+# Older weights answered new conversations after `serving`
 
 Found by a model, as tester: `fix-speed`, `older-weights-answer-after-serving.py`.
 
@@ -9,4 +9,9 @@ A rollback that [becomes a swap](rollback-waits-for-a-long-drain.md) added a sec
 
 **Cause.** With no usable ring, a gateway gives a short request to a draining ring. That is meant for a swap, whose new ring has yet to serve.
 
-**Tests.** `tests/known/test_older_weights_after_serving.py`, expected to fail.
+**Fix.** A gateway remembers that a draining generation has had a successor in service. Such a generation then takes only its own conversations' turns.
+A gateway that starts in the middle of that swap has not seen the successor, and can still choose the older weights until the swap ends.
+
+**Cost.** While the new ring is broken, new conversations wait for it, or get `no_ring`.
+
+**Tests.** `tests/gateway/test_older_weights_after_serving.py`.

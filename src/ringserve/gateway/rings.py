@@ -60,6 +60,8 @@ class Generation:
     """A later load of its model is a rollback, and has served."""
     rejected: bool = False
     """That rollback has other weights, so this generation takes no resend either."""
+    superseded: bool = False
+    """It drains, and a later generation has served in its place. That one may be gone by now."""
     ring_names: tuple[str, ...] = ()
     """Every ring of its plan. Those that a failed load never placed are not among `rings`."""
     answer_lengths: AnswerLengths = field(default_factory=AnswerLengths)
@@ -373,6 +375,10 @@ class Rings:
             if not self.holds(generation):
                 generation.rings = []  # A cycle would keep its tokenizer: collections are rare.
         self._index()
+        for each in self.generations.values():
+            later = (other for other in self.of(each.model) if other.number > each.number)
+            has_successor = any(other.begun and not other.is_canary for other in later)
+            each.superseded = each.ending and (each.superseded or has_successor)
         return [view for view in before.values() if view is not self.views.get(view.id)]
 
     def retire(self, refused: Refused) -> list[RingView]:

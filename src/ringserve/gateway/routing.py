@@ -15,7 +15,7 @@ from random import Random
 
 from ringserve.backends.interface import Tokenizer
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.balance import Homes, Pool, best
+from ringserve.gateway.balance import Home, Homes, Pool, best
 from ringserve.gateway.canaries import Canaries
 from ringserve.gateway.draining import Drains, has_lingered
 from ringserve.gateway.grants import Grant
@@ -139,6 +139,9 @@ class Router:
         pool = self._pool_for(request)
         if not (pool.rings or request.is_flex):
             draining = self._draining(self.model_of(request))
+            home = self._home_of_turn(request)
+            own = home and home.ring
+            draining = [v for v in draining if v.id == own or not v.generation.superseded]
             fitting = (each for each in draining if self._drains.fits_in_drain(now, request, each))
             return best(now, request, fitting)
         if draft or request.is_flex:
@@ -148,10 +151,13 @@ class Router:
             request.away_from_cache = ""
         return old or ring
 
-    def _draining_home(self, now: float, request: Request, new: RingView) -> RingView | None:
+    def _home_of_turn(self, request: Request) -> Home | None:
         conversation = request.conversation
         is_turn = conversation.earlier_rows and self.canaries.was_written(conversation.last_answer)
-        known = self.homes.of(conversation) if is_turn else None
+        return self.homes.of(conversation) if is_turn else None
+
+    def _draining_home(self, now: float, request: Request, new: RingView) -> RingView | None:
+        known = self._home_of_turn(request)
         old = self._rings.views.get(known.ring) if known else None
         if known and old and old.generation.model == new.generation.model:
             return old if self._drains.keeps_turn(now, request, known, old, new) else None
