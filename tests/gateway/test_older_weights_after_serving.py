@@ -1,7 +1,6 @@
 """After a load serves, a new conversation must wait rather than get the weights before it."""
 
 from tests.gateway.rig import DRAINING, PLACING, SERVING, Rig, load
-from tests.gateway.test_routing import LONG, reloading, route
 from tests.known.marks import known
 
 
@@ -39,10 +38,3 @@ def test_nor_does_one_at_a_gateway_that_started_during_that_swap():
     rig.assign(load(1, a=DRAINING), load(3, a=PLACING))
     rig.report(1, "a", running=1, tokens_left=500, lap_s=0.1)
     assert not is_given_the_older_weights(rig)
-
-
-def test_a_later_turn_may_stay_with_its_older_weights_while_the_new_ring_is_broken():
-    rig = reloading()
-    rig.report(1, "a", running=1, tokens_left=500, lap_s=0.1)
-    rig.report(2, "a", healthy=False)
-    assert route(rig, "w" + LONG, "answer", "more", max_tokens=5).generation == 1

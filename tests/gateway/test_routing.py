@@ -547,3 +547,10 @@ def test_no_later_turn_prolongs_a_drain_while_a_further_load_waits():
         assert route(rig, "w" + LONG, "answer", "more", max_tokens=20).generation == 1
         stays = route(rig, "w" + LONG, "answer", "more", max_tokens=100).generation == 1
         assert stays == (not third)
+
+
+def test_a_later_turn_may_stay_with_its_older_weights_while_the_new_ring_is_broken():
+    rig = reloading()
+    rig.report(1, "a", running=1, tokens_left=500, lap_s=0.1)
+    rig.report(2, "a", healthy=False)
+    assert route(rig, "w" + LONG, "answer", "more", max_tokens=5).generation == 1
