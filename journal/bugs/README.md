@@ -815,6 +815,11 @@ and not all of those have an entry.
 - [A failed `up` cut a running cluster off from its loader](commands/up-takes-foreign-folder.md)
 - [`check --hosts` skipped memory for weights that the hosts had yet to fetch](commands/check-skips-unfetched-weights.md)
 - [Running flex work was invisible on the live page](commands/flex-work-is-invisible-on-the-page.md)
+- [The busiest tenants left out those with long or cancelled streams](commands/busiest-tenants-miss-long-answers.md)
+- [A ring's use read over 100% while every answer was on time](commands/capacity-reads-over-100.md)
+- [A canary's baseline had requests that an earlier canary had slowed](commands/baseline-has-an-earlier-canarys-requests.md)
+- [One tenant's own limit read as an overload of the cluster](commands/own-limit-reads-as-overload.md)
+- [Requests with several choices were missing from the token gap metric](commands/several-choices-have-no-token-gaps.md)
 - [`history` failed for good once all loads added up to 16 MiB](commands/history-outgrows-its-message.md)
 - [A repeated keyed `forget` acted again](commands/repeated-forget-acts-again.md)
 - [The manual's `lm_eval` command got a 401](commands/scoring-snippet-sends-no-key.md)

@@ -70,7 +70,7 @@ def test_a_staged_standby_and_a_move_under_way_show(cluster):
 def test_generations_are_compared_over_the_same_time():
     recent = RecentTraffic()
     for second in range(200):
-        recent.follow(in_force := dict.fromkeys((7, 8) if second >= 180 else (7,), "m"))
+        recent.follow(second, in_force := dict.fromkeys((7, 8) if second >= 180 else (7,), "m"))
         for generation in in_force:
             recent.completed(second, generation, 0.5, 0.1, late=False)
     found = [(each.long.endings["completed"], each.long_s) for each in recent.report(200)]

@@ -3,14 +3,21 @@
 import asyncio
 from unittest.mock import Mock
 
+import httpx
+import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from ringserve.cli.status import render
+from ringserve.gateway.grants import Grant
 from ringserve.loader.shell import LoaderNode
+from ringserve.proof.local import HANG_S, wait_for
+from ringserve.proof.plans import ring
 from ringserve.protocol.control import GatewayStatus, RingState
 from ringserve.protocol.operator import TrafficRow
-from ringserve.protocol.traffic import TENANTS_REPORTED, TENANTS_S, TenantRow
+from ringserve.protocol.sessions import Ended, Share
+from ringserve.protocol.traffic import SHORT_S, TENANTS_REPORTED, TENANTS_S, TenantRow
+from tests.cli.clients import ask
 from tests.gateway.rig import END, SERVING, Rig, load
 from tests.loader.scenes import PAIR, TWO, loaded, lose, with_standbys
 from tests.loader.world import World, plan
@@ -181,3 +188,87 @@ def test_the_busiest_tenants_of_the_last_minute_show_with_flex_work_apart():
     assert shown.split() in [line.split() for line in lines(world)]
     rigs[0].wait(TENANTS_S)
     assert not rigs[0].status.tenants
+
+
+def heard(rig):
+    world = with_standbys()
+    status = msgpack.decode(msgpack.encode(rig.status), type=GatewayStatus)
+    world.core.fleet.gateways["g1"].hear(status)
+    return world.status()
+
+
+def test_a_tenant_whose_answers_are_long_is_among_the_busiest():
+    rig = Rig(OLD)
+    rig.ask(tenant="ann", max_tokens=1000)
+    for index in range(4 * 2 * TENANTS_S):
+        rig.give(rig.opens[-1], index)
+        rig.wait(0.25)
+    [row] = heard(rig).tenants
+    assert (row.tenant, row.completed, row.prompt_tokens) == ("ann", 0, 0)
+    assert row.completion_tokens == pytest.approx(4 * TENANTS_S, abs=10)
+
+
+def test_so_is_one_that_closes_each_of_its_streams():
+    rig = Rig(OLD)
+    for _ in range(3):
+        client = rig.ask("hello", tenant="ann")
+        for index in range(10):
+            rig.give(rig.opens[-1], index)
+        rig.call("hung_up", client.number)
+    rig.wait(2)
+    rows = len(rig.opens[-1].tokens) // 4
+    assert heard(rig).tenants == (TenantRow("ann", "default", 0, 3 * rows, 30, 0, 0),)
+
+
+def test_refusals_name_a_tenant_only_while_one_with_limits_has_them():
+    def refuse(tenant, grant):
+        client = rig.ask(tenant=tenant, grant=grant)
+        rig.wait(rig.core.rings.generations[1].limits.queue_s + 1)
+        opened = rig.opens[-1]
+        head = rig.core.rings.views[opened.ring].head
+        rig.call("from_head", head, Ended(opened.ring, opened.session, "overloaded", 1))
+        assert client.error.status == 429
+
+    rig = Rig(OLD)
+    refuse("bob", Grant())
+    refuse("ann", Grant(share=Share(sessions=1)))
+    rig.wait(2)
+    assert rig.status.limited == {"ann": 1}
+    rig.wait(SHORT_S)
+    assert not rig.status.limited
+
+
+def test_refusals_for_one_tenant_s_own_limit_name_that_tenant(cluster):
+    (keys := cluster.root / "keys.toml").write_text('ann = { key = "sk-0123456789", sessions = 1 }')
+    cluster.up(cluster.plan(ring("east", "h1", 12)), "--api-keys", keys)
+    headers = {"Authorization": "Bearer sk-0123456789"}
+    body = {
+        "model": "m",
+        "prompt": "hello",
+        "max_tokens": 30_000,
+        "ignore_eos": True,
+        "stream": True,
+    }
+
+    def problem():
+        ask(cluster, headers)
+        problems = cluster.json("status")["problems"]
+        return [each["text"] for each in problems if each["kind"] == "requests_refused"]
+
+    url = f"{cluster.gateways[0]}/v1/completions"
+    with httpx.stream(
+        "POST", url, json=body, headers=headers, timeout=HANG_S, trust_env=False
+    ) as held:
+        assert held.is_success
+        [text] = wait_for(problem, "the refusals")
+    assert "ann" in text.split()
+
+
+def test_several_choices_count_in_the_token_gap_metric(cluster):
+    cluster.up(cluster.plan(ring("east", "h1", 12)))
+    with httpx.Client(base_url=cluster.gateways[0], timeout=HANG_S, trust_env=False) as client:
+        body = {"model": "m", "prompt": "hello", "max_tokens": 8, "n": 4, "ignore_eos": True}
+        client.post("/v1/completions", json=body).raise_for_status()
+        lines = client.get("/metrics").text.splitlines()
+    name = "vllm:inter_token_latency_seconds_count{"
+    assert sum(float(line.split()[-1]) for line in lines if line.startswith(name)) == 4 * 7

@@ -148,6 +148,8 @@ class ModelRing:
     def __init__(self, shape, seed=0):
         self.shape, self.now, self.rng = shape, 0.0, random.Random(seed)
         self.slowdown = [1.0] * len(shape.layers)
+        self.costlier = {}
+        """By generation, how many times as long its layers take."""
         self.stalls = {}
         """By stage, or by stage and lane: seconds by which the next step is held up."""
         self.requests, self.loads, self.rows_run = {}, {}, 0
@@ -391,6 +393,7 @@ class ModelRing:
                 samples = np.count_nonzero(flags & SAMPLE)
                 sampling_s += int(np.count_nonzero(flags & SCORE)) * shape.score_us / 1e6
             tokens.append([(0, self.piece, False)] * samples)
+        layer_s *= self.costlier.get(batches[0].ring.generation, 1)
         seconds = shape.layers[index] * layer_s * self.slowdown[index] + self._jitter_s() / 2
         seconds += sampling_s + self.stalls.pop(index, 0)
         seconds += self.stalls.pop((index, batches[0].lane), 0)

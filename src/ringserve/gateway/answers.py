@@ -100,6 +100,7 @@ class Answers:
         sessions = self._roster.sessions
         ring_id = message.ring
         tally = self._tally.of_model(self._rings.generations[ring_id.generation].model)
+        made = self._tally.recent.made
         behind: dict[Request, None] = {}
         for session, index, token, text, finish in message.tokens:
             request = sessions.get(session)
@@ -135,7 +136,11 @@ class Answers:
                 self._tally.first_token(now, request, draft)
             elif is_counted and not draft.prompt.several:
                 tally.token_gap_s.observe(now - request.token_at)
-            tally.generation_tokens += is_counted and index >= draft.uncounted
+            if index >= draft.uncounted and not is_known:
+                made[request.who] += 1
+                tally.generation_tokens += is_counted
+                if is_counted and draft.prompt.several:
+                    tally.time_choice(now, draft, text[0])
             draft.tokens.append(token)
             if draft.transcript is not None:
                 draft.transcript += transcribed(token, text)

@@ -62,7 +62,7 @@ from ringserve.protocol.sessions import (
     Tokens,
     Wrote,
 )
-from ringserve.protocol.traffic import TenantRow, Traffic
+from ringserve.protocol.traffic import Figures
 
 TICK_S = 0.25
 PAUSE_S = 0.5
@@ -111,7 +111,7 @@ class Gateway:
         """While it stops: since when each waiting client has been seen to have no ring."""
         self._tokenizer_due: dict[int, float] = {}
         self._status: GatewayStatus | None = None
-        self._traffic: tuple[tuple[Traffic, ...], tuple[TenantRow, ...]] = (), ()
+        self._traffic = Figures((), (), {})
         self._ticked_at = self._swept_at = self._current_at = self._traffic_at = now
         self._looked_at = now
 
@@ -339,7 +339,7 @@ class Gateway:
         before = list(self.rings.generations.values())
         for view in self.rings.assign(assignment, self._current_at):
             self._break(now, view, lost=True)
-        self.tally.follow(self.rings)
+        self.tally.follow(now, self.rings)
         for generation in self.rings.generations.values():
             if generation not in before:
                 self.out.append(LoadTokenizer(generation.load))
@@ -468,10 +468,10 @@ class Gateway:
             self._status = status
             # A burst of news must not add the whole window up again for each status.
             if now - self._traffic_at >= STATUS_S / 2:
-                self._traffic = self.tally.recent.report(now), self.tally.recent.tenants(now)
+                self._traffic = self.tally.recent.figures(now)
                 self._traffic_at = now
-            (traffic, tenants), debts = self._traffic, self.roster.rates.report(now, is_first)
-            status = replace(status, traffic=traffic, tenants=tenants, **debts._asdict())
+            debts = self.roster.rates.report(now, is_first)
+            status = replace(status, **self._traffic._asdict(), **debts._asdict())
             self.out.append(ToLoader(status))
 
     def _unready(self) -> dict[int, str]:

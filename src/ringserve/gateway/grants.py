@@ -31,6 +31,10 @@ class Grant(Struct, frozen=True):
     """All of its requests are flex work."""
     share: Share = Share()
 
+    @property
+    def has_limits(self) -> bool:
+        return self.share.is_limited or bool(self.tokens_per_minute)
+
     def allows(self, model: str) -> bool:
         return self.models is None or model in self.models
 

@@ -109,6 +109,8 @@ class Draft:
     uncounted: int = 0
     """With `Choices`, `tokens` are entries, and so many of the first are no completion tokens."""
     scores: int = 0
+    chosen_at: dict[int, float] = field(default_factory=dict)
+    """With `Choices`, when each last had a token."""
 
     def __post_init__(self) -> None:
         if several := self.prompt.several:
@@ -162,6 +164,8 @@ class Request:
     losses: tuple[int, int] = (0, 0)
     """How many tokens it had when it last lost a session, and how many it has lost with those."""
     id: bytes = field(init=False)
+    who: tuple[str, str] = field(init=False)
+    """Its tenant, and the tier that it asked for."""
     prompts: dict[int, Prompt] = field(default_factory=dict)
     """By load id. See `keep_prompt`."""
     has_tokenizer_job: bool = False
@@ -216,6 +220,7 @@ class Request:
 
     def __post_init__(self) -> None:
         self.id = request_id(self.nonce, self.input_hash, self.born or 0)
+        self.who = self.arrival.tenant, "flex" if self.is_flex else "default"
 
     def is_body_of(self, input_hash: bytes, born: int) -> bool:
         """Whether a key or an id with this hash and birth was first sent with this body."""

@@ -70,6 +70,8 @@ class Roster:
         self._out.append(
             Fail(request.arrival.client, error, draft.generation.number if draft else 0)
         )
+        if error.status == 429 and request.grant.has_limits and not request.is_flex:
+            self._tally.recent.refusals[request.arrival.tenant] += 1
         self.close(request, "failed" if draft and draft.flowing else "refused")
 
     def close(self, request: Request, result: Result) -> None:

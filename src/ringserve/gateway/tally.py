@@ -69,6 +69,12 @@ class ModelTally:
     prompt_length: Histogram = field(default_factory=lambda: Histogram(TOKENS))
     answer_length: Histogram = field(default_factory=lambda: Histogram(TOKENS))
 
+    def time_choice(self, now: float, draft: Draft, choice: int) -> None:
+        """A gap is between two tokens of one choice."""
+        if choice in draft.chosen_at:
+            self.token_gap_s.observe(now - draft.chosen_at[choice])
+        draft.chosen_at[choice] = now
+
 
 @dataclass(slots=True)
 class TenantTally:
@@ -107,12 +113,12 @@ class Tally:
     generation_models: dict[int, str] = field(default_factory=dict)
     recent: RecentTraffic = field(default_factory=RecentTraffic)
 
-    def follow(self, rings: Rings) -> None:
+    def follow(self, now: float, rings: Rings) -> None:
         """Count for the models that are in force, and forget generations that ended long ago."""
         names = (*rings.names, *(each.model for each in rings.generations.values()))
         self.models = {name: self.of_model(name) for name in names}
         in_force = {number: each.model for number, each in rings.generations.items()}
-        self.recent.follow(in_force)
+        self.recent.follow(now, in_force)
         ended = sorted(self.generations.keys() - rings.generations.keys() - {0})
         for number in ended[:-MAX_GENERATIONS]:
             del self.generations[number]
@@ -129,6 +135,8 @@ class Tally:
         return self.models.get(model) or ModelTally()
 
     def first_token(self, now: float, request: Request, draft: Draft) -> None:
+        if not request.arrival.position:
+            self.recent.answers.append(TenantRow.of(request.who, read=len(draft.prompt.tokens)))
         if request.is_flex:
             return
         self.recent.began(request.arrived_at, draft.generation.number)
@@ -145,9 +153,9 @@ class Tally:
         made = draft.mean_length
         prompt_tokens = len(draft.prompt.tokens)
         first_token_s = draft.first_token_at - request.arrived_at
-        mean_gap_s = (now - draft.first_token_at) / (made - 1) if made > 1 else 0
-        who = request.arrival.tenant, "flex" if request.is_flex else "default"
-        row = TenantRow(*who, 1, prompt_tokens, draft.completion_tokens, first_token_s, mean_gap_s)
+        decode_s = now - draft.first_token_at
+        mean_gap_s = decode_s / (made - 1) if made > 1 else 0
+        row = TenantRow(*request.who, 1, 0, 0, first_token_s, mean_gap_s)
         self.recent.answers.append(row)
         tenant = self._of_tenant(row.tenant).tiers[row.tier]
         tenant.prompt_tokens += prompt_tokens
@@ -159,7 +167,7 @@ class Tally:
         model = self.of_model(draft.generation.model)
         model.finished[finish_reason(draft.finish)] += 1
         model.request_s.observe(now - request.arrived_at)
-        model.decode_s.observe(now - draft.first_token_at)
+        model.decode_s.observe(decode_s)
         model.mean_gap_s.observe(mean_gap_s)
         model.prompt_length.observe(prompt_tokens)
         model.answer_length.observe(made)
@@ -172,7 +180,9 @@ class Tally:
         tally.late += late
         tally.first_token_s.observe(first_token_s)
         tally.mean_gap_s.observe(mean_gap_s)
-        self.recent.completed(now, draft.generation.number, first_token_s, mean_gap_s, late=late)
+        self.recent.completed(
+            now, draft.generation.number, first_token_s, mean_gap_s, late=late, decode_s=decode_s
+        )
 
     def hung_up(self, now: float, model: str, generation: int) -> None:
         self.of_model(model).cancelled += 1

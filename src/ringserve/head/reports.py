@@ -4,11 +4,29 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
+from ringserve.head.devices import Devices
+from ringserve.head.pace import Pace
 from ringserve.head.schedule.budget import MOST_USED, Use
 from ringserve.head.service import Service
 from ringserve.head.session import Priority
 from ringserve.protocol.sessions import RingReport
 from ringserve.rows import BLOCK_ROWS
+
+
+def _use_of_devices(devices: Devices, own: Pace, now: float) -> Use:
+    """Other generations and models use them too. Each pays its own cost for its tokens."""
+    tokens, prefilled = devices.tokens.per_s(now), devices.prefilled.per_s(now)
+
+    def use(pace: Pace) -> Use:
+        budget = pace.budget.when_full(pace.microbatches.rows)
+        return budget.use(tokens, prefilled / budget.weight)
+
+    busy = {pace: per_s for pace in devices.heads.values() if (per_s := pace.microbatches.per_s)}
+    if not busy:
+        return use(own)
+    uses = {pace: use(pace) for pace in {own, *busy}}
+    share = sum(uses[pace].share * per_s for pace, per_s in busy.items()) / sum(busy.values())
+    return Use(round(share, 3), uses[own].bottleneck)
 
 
 def with_load(report: RingReport, service: Service, row_bytes: int, now: float) -> RingReport:
@@ -19,8 +37,7 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
     waiting = sum(not session.attempt for session in queued)
     replays = [each for each in queued if each.priority is Priority.REPLAY]
     tokens_per_s = totals.tokens.per_s(now)
-    devices = work.devices  # Other generations and models use them too.
-    used = pace.budget.use(devices.tokens.per_s(now), devices.prefilled.per_s(now) / weight)
+    used = _use_of_devices(work.devices, pace, now)
     gap_s = service.limits.token_gap_s
     if work.queues.streams and gap_s < min(pace.lap_s, pace.budget.target_s):
         # That use is of a looser target, while the plan's own is missed already.

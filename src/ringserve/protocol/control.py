@@ -304,6 +304,8 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     rates: dict[str, int] = {}
     """What both kinds of debt are reckoned at."""
     tenants: tuple[TenantRow, ...] = ()
+    limited: dict[str, int] = {}
+    """The latest 429s of some tenants with limits of their own."""
 
 
 class Leave(Struct, frozen=True, tag=True):

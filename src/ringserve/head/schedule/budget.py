@@ -10,7 +10,7 @@ A running head and `ringserve check` both use this arithmetic. The head corrects
 
 import math
 from bisect import bisect_left
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Literal, NamedTuple
 
@@ -60,6 +60,10 @@ class Microbatches(NamedTuple):
     number: int
     rows: float
     period_s: float
+
+    @property
+    def per_s(self) -> float:
+        return self.number * self.rows / self.period_s
 
 
 class Use(NamedTuple):
@@ -211,6 +215,15 @@ class Budget:
     def _on_links(self, load: Load) -> float:
         row_s = self.costs.slowest_link_row_s
         return _free(load.link) * self.weight / row_s if row_s else math.inf
+
+    def when_full(self, rows: float) -> "Budget":
+        """Keep only as much slowness as microbatches of this size meet too.
+
+        The rest comes of how prefill falls among them on a ring with time to spare.
+        """
+        rows = max(1, rows)
+        felt = self.trip_s(rows) / self.decode.trip.step(rows)
+        return replace(self, slowness=min(self.slowness, felt))
 
     def use(self, tokens_per_s: float, prefill_rows_per_s: float) -> Use:
         """How much of the ring this traffic uses, and which resource would limit more of it."""

@@ -4,7 +4,7 @@ A cluster whose every process is up may still refuse, cut or slow its answers. S
 come from what the gateways and heads have measured, and not from the state of any process.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from statistics import median
 
@@ -19,6 +19,7 @@ from ringserve.protocol.traffic import SHORT_S, Traffic, Window, merged, percent
 LATE_SHARE = 0.05
 FEWEST_LATE = 3
 """More than that share of the answers, and at least this many, must miss an aim to be a problem."""
+LIMITED_SHOWN = 2
 NEARLY_FULL = 0.9
 COSTLIER = 1.3
 SLOW_LINK_RATIO = 4
@@ -96,7 +97,7 @@ def problems(review: Review) -> Iterator[Problem]:
         text += f" ({_codes(everywhere, 'refused')}), while {everywhere.endings['completed']:,}"
         still_open = sum(node.as_gateway.requests for node in fleet.gateways.values())
         text += f" completed and {still_open:,} are open"
-        yield Problem("requests_refused", text + _fullest(reports))
+        yield Problem("requests_refused", text + _limited(fleet, refused) + _fullest(reports))
     for generation, among in _by_generation(fleet):
         own = [each for each in reports if generation in (0, each[0].id.generation)]
         why = _fullest(own) + _costlier_neighbour(review, generation)
@@ -117,6 +118,15 @@ def _costlier_neighbour(review: Review, generation: int) -> str:
 def _can_use(gateway: Node, ring: LiveRing) -> bool:
     return not gateway.as_gateway.unready.get(ring.id.generation) and not gateway.failed_dial(
         ring.ring.head
+    )
+
+
+def _limited(fleet: Fleet, refused: int) -> str:
+    """A tenant at its own limit gets the same code as an overload gives."""
+    counts = sum((Counter(node.as_gateway.limited) for node in fleet.gateways.values()), Counter())
+    return "".join(
+        f"; tenant {name} has limits of its own, and had {min(count, refused):,} of the refusals"
+        for name, count in counts.most_common(LIMITED_SHOWN)
     )
 
 
