@@ -299,6 +299,7 @@ and not all of those have an entry.
 - [`unload` waited while PostgreSQL was down or full](store/unload-waits-for-postgresql.md)
 - [A zeroed sector in a copy of the log crashed its node at every start](store/zeroed-sector-crashes-a-node.md)
 - [A crash in mid-commit and a damaged rollback journal left a wrong cache](store/damaged-rollback-journal.md)
+- [etcd logged its own version in the middle of a test](store/etcd-logs-its-version-during-a-test.md)
 
 ## Usage and bills
 

@@ -1,5 +1,6 @@
 """Three members of the replicated store on loopback, each run by `ringserve store etcd`."""
 
+import json
 import os
 import secrets
 import shutil
@@ -8,6 +9,7 @@ import subprocess
 import sys
 from base64 import b64decode
 from contextlib import closing, suppress
+from http.client import HTTPSConnection
 from pathlib import Path
 
 import psutil
@@ -103,6 +105,20 @@ class Members:
     def commit(self, count=1, value=b""):
         for _ in range(count):
             wait_for(lambda: self.try_commit(value), "a commit")
+
+    def end_other_commits(self):
+        """Leave the test as the only writer. Each member's process asks for alarms through the log
+        once a minute, and etcd logs the cluster's version about 4 s after all three first run."""
+
+        def has_version(host):
+            link = HTTPSConnection(host, folders.ETCD_PORT, context=self._credential.tls())
+            with closing(link):
+                link.request("GET", "/version")
+                said = json.load(link.getresponse())
+            return said["etcdcluster"].split(".")[:2] == said["etcdserver"].split(".")[:2]
+
+        send_signal(list(self.processes.values()), signal.SIGSTOP)
+        wait_for(lambda: all(map(has_version, self.hosts)), "etcd to log the cluster's version")
 
     def leader(self):
         def leads(member):

@@ -208,6 +208,7 @@ def test_the_operator_can_start_two_members_without_a_destroyed_one(members):
 
 
 def test_the_log_is_read_as_etcd_reports_it_and_etcd_takes_a_raised_term(members):
+    members.end_other_commits()
     members.commit(140, bytes(500_000))  # Past the first file of 64 MB.
     members.assert_whole()
     status = members.ask([leader := members.leader()], "maintenance/status")
