@@ -1,7 +1,12 @@
 """After a load serves, a new conversation must wait rather than get the weights before it."""
 
+import pytest
+from msgspec.structs import replace
+
+from ringserve.protocol.operator import Unload
 from tests.gateway.rig import DRAINING, PLACING, SERVING, Rig, load
-from tests.known.marks import known
+from tests.loader.scenes import EAST, begin, loaded
+from tests.loader.world import plan
 
 
 def draining_beside_its_successor():
@@ -32,9 +37,33 @@ def test_no_new_conversation_gets_older_weights_while_a_rollback_is_swapped_in()
     assert not is_given_the_older_weights(rig)
 
 
-@known("it has not seen the generation that served in between")
 def test_nor_does_one_at_a_gateway_that_started_during_that_swap():
     rig = Rig()
     rig.assign(load(1, a=DRAINING), load(3, a=PLACING))
     rig.report(1, "a", running=1, tokens_left=500, lap_s=0.1)
     assert not is_given_the_older_weights(rig)
+
+
+@pytest.mark.parametrize("superseded", [False, True])
+def test_the_loader_s_word_decides_whether_a_draining_ring_bridges_a_swap(superseded):
+    rig = Rig()
+    old = replace(load(1, a=DRAINING), superseded=superseded)
+    rig.assign(old, load(2 if superseded else 3, a=PLACING))
+    rig.report(1, "a", running=1, tokens_left=500, lap_s=0.1)
+    assert is_given_the_older_weights(rig) == rig.core.router.is_open("m") == (not superseded)
+
+
+@pytest.mark.parametrize("has_served", [False, True])
+def test_the_loader_says_whether_a_load_that_is_gone_had_served(has_served):
+    world = loaded("a")
+    world["g1"].busy = True
+    world["h1"].slow_starts.update("c" if has_served else "bc")
+    begin(world, plan("b", EAST))
+    world.run(5)
+    begin(world, plan("c", EAST, strategy="swap"))
+    world.ask(Unload(2))
+    world.restart()
+    world.run(5)
+    first, *later = world["g1"].known.loads
+    assert [each.load.generation for each in later] == [3]
+    assert first.states == {"east": DRAINING} and first.superseded is has_served

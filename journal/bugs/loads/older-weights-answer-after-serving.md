@@ -9,8 +9,12 @@ A rollback that [becomes a swap](rollback-waits-for-a-long-drain.md) added a sec
 
 **Cause.** With no usable ring, a gateway gives a short request to a draining ring. That is meant for a swap, whose new ring has yet to serve.
 
-**Fix.** A gateway remembers that a draining generation has had a successor in service. Such a generation then takes only its own conversations' turns.
-A gateway that starts in the middle of that swap has not seen the successor, and can still choose the older weights until the swap ends.
+**Fix.** The loader's assignment says whether a generation has had a successor in service. Such a generation takes only its own conversations' turns,
+and does not make a gateway ready. A loader of 0.14.0 does not say, so a gateway then assumes that any missing number in between has served.
+
+The first fix had each gateway remember the successor. A gateway that started in the middle of the swap had never seen it.
+
+With the fix, the script gave generation 2 to none of 60 conversations in the rollback, and to none with the stopped stage, where they got `no_ring`.
 
 **Cost.** While the new ring is broken, new conversations wait for it, or get `no_ring`.
 

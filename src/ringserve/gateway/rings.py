@@ -61,7 +61,7 @@ class Generation:
     rejected: bool = False
     """That rollback has other weights, so this generation takes no resend either."""
     superseded: bool = False
-    """It drains, and a later generation has served in its place. That one may be gone by now."""
+    """A later generation has served in its place. That one may be gone by now."""
     ring_names: tuple[str, ...] = ()
     """Every ring of its plan. Those that a failed load never placed are not among `rings`."""
     answer_lengths: AnswerLengths = field(default_factory=AnswerLengths)
@@ -375,11 +375,21 @@ class Rings:
             if not self.holds(generation):
                 generation.rings = []  # A cycle would keep its tokenizer: collections are rare.
         self._index()
-        for each in self.generations.values():
-            later = (other for other in self.of(each.model) if other.number > each.number)
-            has_successor = any(other.begun and not other.is_canary for other in later)
-            each.superseded = each.ending and (each.superseded or has_successor)
+        for assigned in assignment.loads:
+            if each := self.generations.get(assigned.load.generation):
+                said = assigned.superseded
+                each.superseded = self._may_be_superseded(each) if said is None else said
         return [view for view in before.values() if view is not self.views.get(view.id)]
+
+    def _may_be_superseded(self, generation: Generation) -> bool:
+        """For a loader that does not say. A number that is missing here may have served."""
+        number = generation.number
+        later = [each for each in self.generations.values() if each.number > number]
+        if later and later[-1].number - number > len(later):
+            return True
+        return any(
+            each.begun and not each.is_canary for each in later if each.model == generation.model
+        )
 
     def retire(self, refused: Refused) -> list[RingView]:
         """Forget the rings that a head's refusal proves retired, and return them."""

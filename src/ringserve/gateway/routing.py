@@ -52,7 +52,8 @@ class Router:
     def is_open(self, model: str) -> bool:
         """Whether some ring takes the model's new requests, if only those that fit in its drain."""
         known = self._rings.assignment
-        draining = filter(self._drains.is_open, self._draining(model))
+        newest = (ring for ring in self._draining(model) if not ring.generation.superseded)
+        draining = filter(self._drains.is_open, newest)
         # A head may have closed before this gateway was told.
         return model in self._rings.names and not all(
             ring.rejected or (known and ring.shut_at == known.sequence and ring.report.closed)

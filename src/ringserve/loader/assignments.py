@@ -6,6 +6,7 @@ from ringserve.loader import models
 from ringserve.loader.journal.live import LiveLoad, LiveRing, NodeRole
 from ringserve.loader.journal.state import State
 from ringserve.loader.rollout import staging
+from ringserve.loader.status.outlook import is_same_model
 from ringserve.protocol.control import AssignedLoad, Assignment, RingState
 from ringserve.protocol.fence import Tombstones
 
@@ -94,7 +95,8 @@ class Assignments:
                     assigned = replace(assigned, lingers=generation in self._lingering)
                 else:
                     on_trial = frozenset(ring.id.ring for ring in own if state.on_trial(ring))
-                    assigned = replace(assigned, on_trial=on_trial)
+                    superseded = _is_superseded(state, live)
+                    assigned = replace(assigned, on_trial=on_trial, superseded=superseded)
                 loads.append(assigned)
         addresses = {host: at for host in hosts if (at := state.agents.get(host))}
         numbers = self._term, state.sequence, state.highest_generation
@@ -108,6 +110,15 @@ def _is_rejected(state: State, live: LiveLoad) -> bool:
         return False
     rollback = state.load(floor)
     return not (rollback and rollback.model == live.model and rollback.load.pin == live.load.pin)
+
+
+def _is_superseded(state: State, live: LiveLoad) -> bool:
+    """Whether a later load has served, unless that failed and gave way to this one again."""
+    return any(
+        later.has_served and not later.held and later.restores != live.generation
+        for later in (state.recent | state.live).values()
+        if later.generation > live.generation and is_same_model(later, live)
+    )
 
 
 def lingering(state: State) -> set[int]:

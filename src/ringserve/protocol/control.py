@@ -98,6 +98,9 @@ class AssignedLoad(Struct, frozen=True):
     for clients whose streams were cut."""
     restored: bool = False
     """It is `rolled_back`, but the rollback has its very weights. So it still takes resends."""
+    superseded: bool | None = None
+    """For a gateway: a later load of its model has served, so once it drains it takes no new
+    conversation. A loader of 0.14.0 does not say."""
 
     @property
     def rejected(self) -> bool:
