@@ -17,7 +17,7 @@ from tests.backends.models import tiny_model
 from tests.known.marks import given, known
 from tests.loader.disks import WithDisks, pin_of
 from tests.loader.scenes import PAIR, Answering, begin, cut_off, lose, roll_back
-from tests.loader.world import Node, World, plan
+from tests.loader.world import World, plan
 from tests.weights import releases
 from tests.weights.releases import release, upload
 
@@ -49,16 +49,6 @@ def test_an_unused_head_inside_a_spare_copy_is_refused(tmp_path, plan_file):
     given(not is_refused(plan_file(folder)))
     save_file(tensors | {"v_head.weight": tensors["model.norm.weight"].copy()}, spare)
     assert is_refused(plan_file(folder))
-
-
-@known("the loader cannot tell an exact clone at the same address from a reboot")
-def test_an_exact_clone_behind_the_same_address_does_not_confirm_for_its_original():
-    world = World("h1 h2")
-    world.load(ON_H1)
-    world.set_up(False, "h1", "g1")
-    world.run(4)
-    world.nodes["g1"] = Node("gateway", "g1", world["g1"].known, incarnation=2)
-    assert isinstance(world.load(ON_H2), op.Failure)
 
 
 @known("only the end of the gateway's lease shows that it is not just cut off")

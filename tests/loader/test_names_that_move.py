@@ -96,14 +96,14 @@ def test_a_gateway_s_clone_does_not_confirm_for_the_machine_that_it_was_copied_f
 
 @pytest.mark.parametrize("machine", ["first", "clone", ""])
 def test_a_clone_behind_the_same_address_does_not_confirm_for_its_original(machine):
-    """A reboot leaves no lease to wait out, and nor does a return to an earlier release."""
+    """A restart leaves no lease to wait out, and nor does a return to an earlier release."""
     world = World("h1 h2")
 
     def start_on(name, incarnation):
         world.set_up(False, "g1")
         world.run(4)
         world.nodes["g1"] = Node("gateway", "g1", world["g1"].known, incarnation=incarnation)
-        world["g1"].machine = name
+        world["g1"].machine = world["g1"].boot = name
 
     start_on("first", 2)
     world.load(ON_H1)

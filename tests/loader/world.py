@@ -29,6 +29,7 @@ from ringserve.protocol.sessions import RingReport
 from ringserve.system.errors import RingserveError
 
 UNIX_TIME = 1_800_000_000
+_BOOTS = count()
 PIN = Pin("fake", "1", 12, 8, {}, can_slow=True, rules=RULES)
 
 
@@ -51,6 +52,7 @@ class Node:
     port: int = 1
     source: str = "10.0.0.1"
     machine: str = ""
+    boot: str = field(default_factory=lambda: f"boot {next(_BOOTS)}")
     said: tuple = ()
     unread: list = field(default_factory=list)
     """What reached its socket while it was paused."""
@@ -344,7 +346,8 @@ class World:
             self._join(node)
 
     def _join(self, node):
-        join = control.Join(f"{node.name}:{node.port}", node.known, node.mark, node.machine)
+        boot = node.boot if node.role == "gateway" else ""
+        join = control.Join(f"{node.name}:{node.port}", node.known, node.mark, node.machine, boot)
         self.core.node_said(self.now, node.link, join)
 
     def _speak(self, node):

@@ -13,14 +13,24 @@ unless a host of the old ring confirms, which takes seconds.
 Clones behind one NAT dial from one address, so a gateway also says which machine it is on: a hash of its host name, machine id and network
 cards' addresses. A reboot keeps those, and a hypervisor gives a clone new cards. Another hash counts as another address does.
 
-Tying the lease to a boot was the other idea. The loader cannot tell a clone from a reboot, so every reboot would leave a lease to wait out.
+**An exact clone.** One that keeps all of those sends just what a reboot would. A reboot can prove nothing from its disk, since the copy may
+be taken after the last write. So a gateway also names its boot: the kernel's boot id and its state folder's inode. When that changes with no
+clean stop, the earlier boot counts as a gateway that is cut off. A reviewer, a model, proposed this.
 
-**Still open.** A clone that keeps all of those, behind the same address, sends just what a reboot would. A virtual machine that is frozen with its clock keeps its lease, and no
-design can see that from inside it.
+| Option | Cost of a reboot |
+|---|---|
+| Count it as another machine | Any ring of that time, if it is lost whole even months later, makes a load wait a day. So does every `recover` after a power cut |
+| A number on disk that rises with each lease | None, but it misses a copy that is taken after the original was cut off |
+| Heads refuse an earlier boot | The least, but heads of 0.14.0 would not, so the wait is needed too. Not built |
+| **Await the earlier boot only for the rings of that time, and only until its lease ends** | Chosen. After `recover`, all hosts together can also answer for it |
 
-**Tests.** `test_a_gateway_s_clone_does_not_confirm_for_the_machine_that_it_was_copied_from` and
-`test_a_clone_behind_the_same_address_does_not_confirm_for_its_original`. `test_an_exact_clone_behind_the_same_address_does_not_confirm_for_its_original`
-is expected to fail. No real NAT or hypervisor was tried.
+**Cost.** After a gateway has moved, been renamed or booted again without a clean stop, the next load is complete twice `lease_s` later, and
+`--until serving` waits until the old heads have closed. If an old ring's hosts are all lost too, the load is complete only after a day. For a reboot,
+all this ends a day after it. After `recover` from a log that predates a reboot, the load waits for every host, or for a day if one is lost.
 
-**Cost.** After a gateway has moved to another address or machine, or got a new host name, without a clean stop, the next load is complete twice `lease_s` later. If the
-old ring's hosts are all lost too, it takes a day.
+**What no design can tell apart.** A copy of a running machine's memory sends the very bytes that its original would after a cut.
+And the loader cannot wait for a boot whose record was lost with the log. That needs the loss of the store, or of a leader that ran without its
+copy holders. Such a leader could refuse the lease, but then a gateway that reboots while holders are away could not serve, which is promised.
+
+**Tests.** `tests/loader/test_reboots.py`, `test_a_gateway_s_clone_does_not_confirm_for_the_machine_that_it_was_copied_from` and
+`test_a_clone_behind_the_same_address_does_not_confirm_for_its_original`. No real NAT or hypervisor was tried, and the simulator's gateways name no boot.

@@ -78,7 +78,7 @@ from ringserve.protocol.weights import Shares
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import LOOK_S, keep_reading
-from ringserve.system.linux import machine_id
+from ringserve.system.linux import boot_of, machine_id
 from ringserve.usage.reporter import REAL_DISK, Reporter
 from ringserve.weights.courier import Courier
 
@@ -126,7 +126,7 @@ class Shell:
     def __init__(self, identity: Identity, settings: Settings) -> None:
         self._identity = identity
         self._settings = settings
-        self._machine = machine_id()
+        self._machine, self._boot = machine_id(), boot_of(settings.state_dir)
         known = settings.state.read()
         self._core = Gateway(clock.now(), Random(), known, _conversations(), identity.cluster.id)
         if keys := settings.access.keys:
@@ -303,7 +303,7 @@ class Shell:
                 self._site.fail(instruction)
             case ToLoader(message):
                 if isinstance(message, Join):
-                    message = replace(message, machine=self._machine)
+                    message = replace(message, machine=self._machine, boot=self._boot)
                 if isinstance(message, GatewayStatus):
                     message = replace(message, fetching=self._settings.courier.stock.status)
                     self._memos.note(self._core.rings.in_force)

@@ -450,14 +450,15 @@ class Loader:
             self._new_names.add(node.name)
         is_other = node.role == "gateway" and node.hello.software != __version__
         unseals = is_other and any(live.load.is_sealed for live in journal.state.live.values())
-        if is_news or unseals:
+        has_booted = join.boot not in ("", journal.state.boots.get(node.name))
+        if is_news or unseals or has_booted:
             is_elsewhere = source not in ("", node.source)
             is_elsewhere |= bool(machine) and earlier_machine not in ("", machine)
             # A gateway's memory may be a copy, while the machine that had it holds a lease.
             may_be_clone = node.role == "gateway" and is_elsewhere
             stranger = may_be_clone or (join.known is None and (moved or is_elsewhere))
-            joined = records.NodeJoined(*key, join.address, stranger, node.source, unseals, machine)
-            journal.write(joined)
+            facts = join.address, stranger, node.source, unseals, machine, join.boot
+            journal.write(records.NodeJoined(node.role, node.name, *facts))
         runs.begin(journal, node.hello.incarnation, *key)
         return None
 

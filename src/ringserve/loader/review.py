@@ -16,6 +16,7 @@ from ringserve.loader.journal.live import LiveLoad, LiveRing, MoveBegan
 from ringserve.loader.rollout.room import Room, Seen
 from ringserve.protocol.control import RingState, Unreachable, Verified, Verify
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.lease import WAIT_S
 from ringserve.protocol.operator import Phase, Progress
 from ringserve.protocol.plan.fit import Placed
 from ringserve.protocol.plan.schema import Plan
@@ -129,7 +130,8 @@ class Review:
     @property
     def is_timing(self) -> bool:
         """Whether a later review may decide otherwise with no news."""
-        is_open = self.polls or self.drains or self.counted_at is not None
+        is_counted = self.counted_at is not None and self.now - self.counted_at >= WAIT_S
+        is_open = self.polls or self.drains or is_counted
         return bool(is_open) or any(self._deadlines.values()) or any(self.suspicions.values())
 
     def verify(self, purpose: Hashable, node: Node, make: Callable[[], Verify]) -> Verified | None:

@@ -157,6 +157,8 @@ class Join(Struct, frozen=True, tag=True):
     mark: Mark | None = None
     machine: str = ""
     """A gateway's `linux.machine_id`, since machines behind one NAT dial from the same address."""
+    boot: str = ""
+    """A gateway's `linux.boot_of` its state folder. An exact clone differs only in this."""
 
 
 class StageStatus(Struct, frozen=True):

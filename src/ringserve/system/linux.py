@@ -163,6 +163,12 @@ def close_all_but(keep: Collection[int]) -> None:
                 os.close(descriptor)
 
 
+def boot_of(folder: Path) -> str:
+    """The same for each process that uses this very folder until the machine boots again."""
+    found = folder.stat()
+    return f"{BOOT_ID.read_text().strip()} {found.st_dev} {found.st_ino}"
+
+
 @functools.cache
 def machine_id() -> str:
     """The same after a reboot, and another on a clone, which gets its own network cards."""

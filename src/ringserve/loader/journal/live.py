@@ -17,6 +17,8 @@ from ringserve.protocol.plan.schema import Ring
 NodeRole = Literal["agent", "gateway"]
 FORMER = " (its former machine)"
 """Follows the name of a gateway that another machine has taken over. It never confirms."""
+EARLIER_BOOT = " (as it was before it booted again or was cloned)"
+"""Likewise, where nothing else shows another machine."""
 
 
 class MoveBegan(Struct, frozen=True, tag=True):
@@ -79,6 +81,8 @@ class LiveRing(Struct):
     """How many `Waited` records have come since it was retired."""
     new_machines: frozenset[str] = frozenset()
     """Hosts whose name has passed to another machine since the ring began."""
+    earlier_boots: frozenset[str] = frozenset()
+    """Gateways that knew this ring in an earlier boot, whose lease may still run."""
 
     @property
     def name(self) -> str:
@@ -93,7 +97,8 @@ class LiveRing(Struct):
 
     @property
     def former_gateways(self) -> list[str]:
-        return sorted(name + FORMER for role, name in self.strays if role == "gateway")
+        former = sorted(name + FORMER for role, name in self.strays if role == "gateway")
+        return former + sorted(name + EARLIER_BOOT for name in self.earlier_boots)
 
     @property
     def next_id(self) -> RingId:

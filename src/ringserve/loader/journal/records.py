@@ -50,6 +50,8 @@ class Recovery(Struct, frozen=True, tag=True):
     agents: tuple[str, ...]
     dropped_gateways: tuple[str, ...] = ()
     """Those that were forgotten during the halt, or left out."""
+    drops_agents: bool = False
+    """Some host was forgotten during the halt, or left out."""
 
 
 class KeysWaived(Struct, frozen=True, tag=True):
@@ -159,7 +161,7 @@ class Silenced(Struct, frozen=True, tag=True):
 
 
 class Waited(Struct, frozen=True, tag=True):
-    """A leader's own clock has run for `retirement.WAIT_S` since the last such record."""
+    """A leader's own clock has run for `lease.WAIT_S` since the last such record."""
 
 
 class StagesGone(Struct, frozen=True, tag=True):
@@ -181,6 +183,8 @@ class NodeJoined(Struct, frozen=True, tag=True):
     """It is a gateway of another release, so the live canaries may give out ids with no seal."""
     machine: str = ""
     """See `Join.machine`."""
+    boot: str = ""
+    """See `Join.boot`."""
 
 
 class NodeLeft(Struct, frozen=True, tag=True):

@@ -237,7 +237,8 @@ def recover(review: Review, request: operator.Recover, loader: str, term: int) -
     dropped = tuple(sorted(gateways.difference(offered.gateways)))
     names = offered.gateways, offered.agents, dropped
     taken_over = _taken_over(review, request)
-    recovery = records.Recovery(journal.unix_time, *names)
+    agents = _roster(review, "agent") | _forgotten_in_halt(state, "agent")
+    recovery = records.Recovery(journal.unix_time, *names, not agents.issubset(offered.agents))
     journal.write(recovery, after=now * SEQUENCES_PER_S)
     first_free = max(state.highest_generation, now) + 1
     journal.write(records.NumbersRaised(0, first_free, forgiven_term=term - 1))

@@ -10,11 +10,20 @@ from msgspec.structs import replace
 from ringserve.loader.journal import intent as intents
 from ringserve.loader.journal import records
 from ringserve.loader.journal.intent import Intent, Target
-from ringserve.loader.journal.live import FORMER, LiveLoad, LiveRing, NodeRole, PastLoad, Standing
+from ringserve.loader.journal.live import (
+    EARLIER_BOOT,
+    FORMER,
+    LiveLoad,
+    LiveRing,
+    NodeRole,
+    PastLoad,
+    Standing,
+)
 from ringserve.loader.journal.records import Entry
 from ringserve.loader.journal.spares import Spares
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import Move, Tombstones
+from ringserve.protocol.lease import WAITS
 from ringserve.protocol.operator import Event
 from ringserve.protocol.usage import Run
 
@@ -89,6 +98,12 @@ class State(Struct):
     """The entry that first noted each run."""
     machines: dict[str, str] = {}
     """The last `Join.machine` of each gateway that has given one."""
+    boots: dict[str, str] = {}
+    """Likewise `Join.boot`. It outlasts a `forget`, as the lease does."""
+    reboots: dict[str, int] = {}
+    """Gateways whose earlier boot may hold a lease, and the `Waited` records since the new one."""
+    has_lost_hosts: bool = False
+    """Since the last halt a host has left, or another machine has taken its name."""
 
     @property
     def term(self) -> int:
@@ -181,12 +196,15 @@ class State(Struct):
                 self.heard_under |= dict.fromkeys(record.nodes, record.signers)
             case records.Halted():
                 self.halted = record.why
+                self.has_lost_hosts &= bool(self.gateways_unfenced)
             case records.Recovery():
                 self.halted = ""
                 self.recoveries += (record,)
                 self.recovery_waits, self.gateways_new = 0, frozenset()
                 former = (each for ring in self.rings() for each in ring.former_gateways)
                 self.gateways_unfenced |= {*record.gateways, *record.dropped_gateways, *former}
+                self.gateways_unfenced |= {name + EARLIER_BOOT for name in self.reboots}
+                self.has_lost_hosts |= record.drops_agents
                 self.keys_waived = False
             case records.KeysWaived():
                 self.keys_waived = True
@@ -255,6 +273,7 @@ class State(Struct):
                 self.recovery_waits += 1
                 for ring in self.unsilenced.values():
                     ring.waits += 1
+                self._count_reboots()
             case records.StagesGone():
                 for host, generation in record.hosts:
                     del self.leftovers[host][generation]
@@ -402,6 +421,8 @@ class State(Struct):
         if has_moved and record.role == "agent":
             is_elsewhere = record.source != self.sources.get(("agent", record.name))
             self._note_new_address(record.name, is_new_machine=record.stranger or is_elsewhere)
+        if record.role == "agent" and record.stranger and (before is not None or self.halted):
+            self.has_lost_hosts = True
         is_awaited = record.role == "gateway" and record.name in self.gateways_unfenced
         if record.stranger and (before is not None or is_awaited):
             self._note_stray(record.role, record.name)
@@ -415,8 +436,26 @@ class State(Struct):
         self.sources[record.role, record.name] = record.source
         if record.machine:
             self.machines[record.name] = record.machine
+        if record.boot:
+            if self.boots.get(record.name, record.boot) != record.boot and not record.stranger:
+                self._note_reboot(record.name)
+            self.boots[record.name] = record.boot
+
+    def _note_reboot(self, name: str) -> None:
+        self.reboots[name] = 0
+        if name in self.gateways_unfenced:
+            self.gateways_unfenced |= {name + EARLIER_BOOT}
+        for ring in (*self.rings(), *self.unsilenced.values()):
+            if ring.state != RingState.WAITING:
+                ring.earlier_boots |= {name}
+
+    def _count_reboots(self) -> None:
+        self.reboots = {name: n + 1 for name, n in self.reboots.items() if n + 1 < WAITS}
+        for ring in self._every_ring():
+            ring.earlier_boots = ring.earlier_boots.intersection(self.reboots)
 
     def _leave(self, record: records.NodeLeft) -> None:
+        self.has_lost_hosts |= record.role == "agent"
         if record.role == "gateway" and not record.stopped:
             for ring in self._every_ring():
                 if ring.state != RingState.WAITING:
@@ -432,6 +471,7 @@ class State(Struct):
             return
         self.machines.pop(record.name, None)
         if record.stopped:
+            self.boots.pop(record.name, None)
             self.gateways_unfenced -= {record.name}
 
     def _note_return(self, record: records.NodeJoined) -> None:

@@ -4,19 +4,18 @@ A retired ring is silenced once every gateway has the fence, or once one of its 
 the lease that the others may still hold has run out. With neither, it is silenced once the lease of
 any gateway that lacks the fence has run out. Forgetting a gateway proves nothing.
 
+A gateway that has booted again may be a clone, whose original still holds a lease. So its earlier
+boot counts as a gateway that lacks the fence, for the rings of that time and until that lease ends.
+
 That day is counted in the journal, so that it outlasts leaders and rests on no wall clock.
 """
 
 from ringserve.loader.fleet import Node
 from ringserve.loader.journal import records
-from ringserve.loader.journal.live import LiveRing
+from ringserve.loader.journal.live import EARLIER_BOOT, LiveRing
 from ringserve.loader.review import Review
-from ringserve.protocol.lease import LEASE_S
+from ringserve.protocol.lease import WAIT_S, WAITS
 
-WAIT_S = 600.0
-"""The time that a `Waited` record stands for."""
-WAITS = round(LEASE_S / WAIT_S) + 2
-"""The first may have begun before the retirement, and one more allows for the clocks' rates."""
 LEASE_SLACK = 2
 """Leases are waited out this many times over, for clocks that run at different rates."""
 
@@ -45,7 +44,8 @@ def confirm(review: Review) -> None:
 
 
 def _count_time(review: Review) -> None:
-    if not (review.state.unsilenced or review.state.gateways_unfenced):
+    state = review.state
+    if not (state.unsilenced or state.gateways_unfenced or state.reboots):
         review.counted_at = None
     elif review.counted_at is None:
         review.counted_at = review.now
@@ -55,8 +55,14 @@ def _count_time(review: Review) -> None:
 
 
 def _is_past_recovery(review: Review, name: str) -> bool:
-    gateway = review.fleet.gateways.get(name)
-    return bool(gateway and gateway.has(0)) or review.state.recovery_waits >= WAITS
+    state, fleet = review.state, review.fleet
+    if state.recovery_waits >= WAITS:
+        return True
+    if name.endswith(EARLIER_BOOT):  # No ring is left to it once every host has the recovery.
+        agents = map(fleet.agents.get, state.agents)
+        return not state.has_lost_hosts and all(agent and agent.has(0) for agent in agents)
+    gateway = fleet.gateways.get(name)
+    return bool(gateway and gateway.has(0))
 
 
 def unfenced_gateways(review: Review, ring: LiveRing) -> list[str]:

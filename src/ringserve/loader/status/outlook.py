@@ -10,9 +10,10 @@ from ringserve.loader.journal.state import State
 from ringserve.loader.review import STOP_S, Review, listed
 from ringserve.loader.rollout import trials
 from ringserve.loader.rollout.checks import LoadChecks, only_drained
-from ringserve.loader.rollout.retirement import WAIT_S, WAITS, unfenced_gateways, witnesses
+from ringserve.loader.rollout.retirement import unfenced_gateways, witnesses
 from ringserve.loader.status.progress import lacks_room, progress
 from ringserve.protocol.control import RingState
+from ringserve.protocol.lease import WAIT_S, WAITS
 from ringserve.protocol.operator import LoadProgress, LoadRow
 
 
