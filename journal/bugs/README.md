@@ -410,7 +410,7 @@ and not all of those have an entry.
 - [A paused loader forgot which streams were running](usage/paused-loader-forgot-running-streams.md)
 - [A resend moved a billed request to the flex tier](usage/resend-moved-a-bill-to-flex.md)
 - [A resumed list of prompts had repeats that ran only once](usage/resumed-list-lost-its-cached-counts.md)
-- [A killed agent loses its newest counts with its /dev/shm (narrowed, and open)](usage/running-rows-were-lost-with-shared-memory.md)
+- [A killed node lost its newest counts with its /dev/shm (fixed for hosts, and narrowed for gateways)](usage/running-rows-were-lost-with-shared-memory.md)
 - [Under a slow clock, a final period had not ended](usage/slow-clock-called-a-final-period-unfinished.md)
 - [A day that had not ended was exported as complete](usage/unfinished-day-was-complete.md)
 - [Flex work that waited in its gateway was never billed](usage/waiting-flex-work-never-billed.md)

@@ -35,3 +35,20 @@ the disk refused the flag and `/dev/shm` was emptied, nothing knew of the spill.
 
 A container with a `/dev/shm` of its own now leaves a gap when it is killed, as a gateway's always did. Before, a host's
 records were on its volume.
+
+## A copy on the disk
+
+In 0.15.0 that price was [called a bug](../bugs/usage/running-rows-were-lost-with-shared-memory.md). `experiments/record_copy_cost.py` times the record for a step of 64 rows,
+among 800 sessions, on ext4, on four cores of a busy machine. The first column has the range of three runs.
+
+| Option | A step, with 4 ms on the device | With no device time | The worst step, as the disk freezes for 1 s | A kill and the loss of `/dev/shm` lose |
+|---|---|---|---|---|
+| Memory alone, and a copy every 2 s | 11 to 24 µs | 1 µs | 0.5 ms | 2 s of rows |
+| A mapped file on the disk | 21 µs, in two runs | 1.5 µs | **1,059 ms** | Nothing |
+| **Memory, and a native thread that the stage awaits for up to 2 ms** | 29 to 52 µs | 70 µs | 2.2 ms | Nothing, unless the copy is late |
+
+- A mapped page is write-protected at each writeback, and the next store waits for the file system. It holds the interpreter's lock meanwhile, which hung our first script.
+  Mapping only where `/dev/shm` looks private would bring those stalls to every container, and would not help where it is emptied later.
+- The ring's other hosts already prove all rows that left a host. They cannot help a ring of one host, or a container that has the whole cluster.
+- The thread is the agent's and not the stage's, since a process whose thread waits for a frozen disk cannot end.
+- A gateway's copy is used only within the same boot. A count can fall when unsent bytes are discarded, and a copy from before a power loss may be older than the log.

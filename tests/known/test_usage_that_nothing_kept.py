@@ -1,19 +1,14 @@
 """Usage that is lost or billed again, because the ledger cannot know what happened."""
 
-import zlib
-
 import pytest
-from msgspec import msgpack
+from msgspec.structs import replace
 
 from ringserve.proof.simulator.ledger_store import InMemory
-from ringserve.protocol.usage import Entry
-from ringserve.usage import log
-from ringserve.usage.record import Label, Record, reopened
-from ringserve.usage.record_reader import new_record
-from ringserve.usage.scribe import Scribe
+from ringserve.usage import log, stream_copy
 from tests.known.marks import given, known
-from tests.usage.books import NOW, Books, ended
-from tests.usage.model import batch, ring_id
+from tests.usage.books import Books, ended
+from tests.usage.conftest import story  # noqa: F401
+from tests.usage.world import answered, until
 
 
 @pytest.fixture
@@ -69,19 +64,20 @@ def test_a_log_that_comes_36_days_after_its_gap_was_accepted_is_billed(books):
     assert books.bill() == [(10, 3, 1)]
 
 
-@known("a stage waits for no disk, so its newest rows are only in memory")
-def test_the_rows_of_an_agent_s_last_two_seconds_outlive_its_shared_memory(tmp_path):
-    (memory := tmp_path / "memory").mkdir()
-    disk = log.Disk(memory=memory)
-    killed = Scribe(tmp_path, "agent", "h6", 1, disk)
-    killed.watch(NOW, reader := new_record(killed.roster, Label(ring_id("solo"), 11)))
-    stage = Record(reopened(reader.mapping.fileno()))
-    stage.add(batch((1, 0, 0, 5), began=NOW))
-    stage.close()
-    killed.close()
-    given([path.unlink() for path in memory.iterdir()])
-    later = Scribe(tmp_path, "agent", "h6", 2, disk)
-    later.checkpoint(NOW + 1, 0, [])
-    entries = [zlib.decompress(each) for each in later.log.read(2, 0).entries]
-    later.close()
-    assert any(msgpack.decode(each, type=Entry).parts for each in entries)
+@known("a gateway waits for no thread between a count and its token")
+def test_a_gateway_s_very_last_token_outlives_its_shared_memory(story, tmp_path):  # noqa: F811
+    async def tell(world):
+        world.disk = log.Disk(memory=tmp_path)
+        async with world.gateway() as gateway:
+            gateway.passed(7, replace(answered(1), result="unknown"), is_last=False)
+            await until(lambda: list(stream_copy.left_in(gateway._scribe.stream_copy._path)))
+            gateway.streams.count(7, 4)
+            gateway._scribe.stream_copy.write = lambda _: None  # It is killed at this point.
+        given([path.unlink() for path in tmp_path.glob("ringserve-streams-*")])
+        async with world.loader(), world.gateway():
+            billed.append((await world.usage("completion_tokens", by=("tenant",)))[0])
+
+    billed = []
+    story(tell)
+    given(billed[0] >= 3)
+    assert billed == [4]

@@ -1,15 +1,22 @@
 """A stage's record lives in shared memory, whatever happens to the disk and to its name."""
 
+import multiprocessing
 import os
 import shutil
+import signal
 import threading
-from functools import partial
+import zlib
 
 import msgspec
+import numpy as np
 import pytest
 
-from ringserve.usage import log, record, roster, unlogged
-from ringserve.usage.record import Label, Record
+from ringserve.protocol.usage import RANGE, Entry
+from ringserve.usage import log, record, record_copy, roster
+from ringserve.usage.record import Label, Record, reopened
+from ringserve.usage.record_reader import FIRST, new_record
+from ringserve.usage.scribe import Scribe
+from tests.usage.books import NOW
 from tests.usage.model import batch, ring_id
 from tests.usage.world import full, new_stage, run_stage, until
 
@@ -76,34 +83,112 @@ def test_the_next_agent_counts_every_row_or_names_a_gap(tell, memory, lost):
         async with world.loader(), world.agent() as reporter:
             rows, gaps = await world.usage()
             await until(lambda: not list(memory.glob(f"{path.stem}*")))
-        assert rows == {"everything": 0, "one record": 3}.get(lost, 8)
+        assert rows == 8
         assert gaps == "" if lost == "nothing" else "h6 lost" in gaps
 
     tell(scene)
 
 
-@pytest.mark.parametrize("copy", ["whole", "torn", "older than the log"])
-def test_a_running_session_s_rows_outlive_an_agent_and_its_memory(tell, tmp_path, memory, copy):
+def copy_of_record(tmp_path):
+    (path,) = tmp_path.glob("h6/usage/log/copy-*.0")
+    return path
+
+
+@pytest.mark.parametrize("copy", ["whole", "torn", "damaged", "older than the log"])
+def test_a_running_session_s_rows_outlive_an_agent_and_its_memory(
+    tell, tmp_path, memory, monkeypatch, copy
+):
+    monkeypatch.setattr(record, "COPY_WAIT_S", 60)
+
     async def scene(world):
         async with world.loader():
             async with world.agent() as reporter:
                 await until(reporter._now)
                 async with reporter._in_round:
                     _, stage = new_stage(reporter)
+                    await reporter._writer.call(lambda: None)
                     stage.add(batch((1, 0, 0, 5), (2, 1, 0, 900), began=reporter._now() + 30))
-                    await reporter._writer.call(partial(reporter._scribe.checkpoint, 0, 0, []))
-                    (path,) = tmp_path.glob(f"h6/usage/log/*/{unlogged.NAME}")
-                    saved = path.read_bytes()
+                    stage.await_copy()
+                    saved = bytearray((path := copy_of_record(tmp_path)).read_bytes())
                     stage.add(batch((1, 0, 5, 7)))
                 if copy == "older than the log":
                     await world.usage()
                 await reporter._in_round.acquire()
+            saved[-record.ENTRY.itemsize + 1] ^= 16 * (copy == "damaged")
             path.write_bytes(saved[:-1] if copy == "torn" else saved)
             delete(memory)
             async with world.agent():
                 rows, gaps = await world.usage()
-                await until(lambda: not list(tmp_path.glob(f"h6/usage/log/*/{unlogged.NAME}")))
-        assert rows == {"whole": 905, "torn": 0}.get(copy, 907) and "h6 lost" in gaps
+                await until(lambda: not path.exists())
+        assert rows == {"whole": 905, "older than the log": 907}.get(copy, 5) and "h6 lost" in gaps
+
+    tell(scene)
+
+
+def run_and_be_killed(folder, memory, sessions):
+    record.COPY_WAIT_S = 60
+    scribe = Scribe(folder, "agent", "h6", 1, log.Disk(memory=memory))
+    scribe.watch(NOW, reader := new_record(scribe.roster, Label(ring_id("solo"), 11)))
+    stage = Record(reopened(reader.mapping.fileno()))
+    for position in range(5):
+        for first in range(0, sessions, 100):
+            rows = ((n + 1, n, position, position + 1) for n in range(first, first + 100))
+            stage.add(batch(*rows, began=NOW))
+        stage.await_copy()
+    signal.raise_signal(signal.SIGKILL)
+
+
+@pytest.mark.parametrize("sessions", [100, 3000])
+def test_the_rows_of_an_agent_s_last_two_seconds_outlive_its_shared_memory(
+    tmp_path, memory, sessions
+):
+    context = multiprocessing.get_context("spawn")
+    killed = context.Process(target=run_and_be_killed, args=(tmp_path, memory, sessions))
+    killed.start()
+    killed.join()
+    assert killed.exitcode == -signal.SIGKILL
+    delete(memory)
+    later = Scribe(tmp_path, "agent", "h6", 2, log.Disk(memory=memory))
+    later.checkpoint(NOW + 1, 0, [])
+    entries = [zlib.decompress(each) for each in later.log.read(2, 0).entries]
+    later.close()
+    parts = [part for each in entries for part in msgspec.msgpack.decode(each, type=Entry).parts]
+    ranges = np.frombuffer(b"".join(part.ranges for part in parts), RANGE)
+    assert sorted(ranges[["session", "start", "end"]].tolist()) == [
+        (n + 1, 0, 5) for n in range(sessions)
+    ]
+
+
+def test_a_stage_waits_only_once_for_a_copy_that_has_stalled(tmp_path, memory, monkeypatch):
+    scribe = Scribe(tmp_path, "agent", "h6", 1, log.Disk(memory=memory, has_threads=False))
+    scribe.watch(NOW, reader := new_record(scribe.roster, Label(ring_id("solo"), 11)))
+    reader.mapping.header[record.IS_COPIED] = 1
+    stage = Record(reopened(reader.mapping.fileno()))
+    for position in range(5):
+        stage.add(batch((1, 0, position, position + 1)))
+        stage.await_copy()
+        monkeypatch.setattr(record, "COPY_WAIT_S", 3600)
+    assert reader.unlogged(FIRST)
+    scribe.close()
+
+
+def test_what_has_been_logged_leaves_the_copy(tell, tmp_path, monkeypatch):
+    """Or a crash would report it again, perhaps after its details had expired."""
+    monkeypatch.setattr(record, "COPY_WAIT_S", 60)
+
+    async def scene(world):
+        async with world.loader(), world.agent() as reporter:
+            async with reporter._in_round:
+                path, stage = new_stage(reporter)
+                await reporter._writer.call(lambda: None)
+                stage.add(batch((1, 0, 0, 5)))
+                stage.await_copy()
+                copy = copy_of_record(tmp_path)
+                assert list(record_copy.left_in(copy))
+            await until(lambda: not list(record_copy.left_in(copy)))
+            assert await world.usage() == (5, "")
+            reporter.close(path)
+            await until(lambda: not copy.exists())
 
     tell(scene)
 

@@ -1,17 +1,28 @@
-# A killed agent loses its newest counts with its /dev/shm (narrowed, and open)
+# A killed node lost its newest counts with its /dev/shm (fixed for hosts, and narrowed for gateways)
 
 It came with [records in memory](../../decisions/records-in-memory.md), and a model that listed 0.14.0's known bugs called it a bug.
 
-**How it shows.** An agent is killed, and its `/dev/shm` is private, full or emptied. The report has a gap. If no other host of the ring survives, rows are missing.
+**How it showed.** A node is killed, and its `/dev/shm` is private, full or emptied. The report has a gap. If no other host of the ring survives, rows are missing,
+and a gateway's running streams lack their tokens.
 
-**Cause.** A running session is logged only at a checkpoint, so up to 140 s of its rows were in memory alone.
+**Cause.** A running session is logged only at a checkpoint, so up to 140 s of its counts were in memory alone. A first attempt had the agent copy them every 2 s.
 
-**What was done.** Each round, the agent overwrites one file with the ranges that its log lacks, and the next run logs them. A range only grows, so the log wins
-over an old copy. The loss is now that of the last round, about 2 s. A round takes 0.3 ms for a record of 800 sessions, up from 0.1, and 1.2 ms for 4,096, up from 0.3.
-The file has 48 bytes a session, and is never synced. A gateway has no such copy.
+**Fix.** A native thread of the agent copies a record's owed entries to the disk, and the stage wakes it as it records a batch. The stage then waits for its device,
+and only after that for the copy, for at most 2 ms. After one such wait has failed, it waits no more until the copy has caught up. A gateway's log thread copies its
+running streams every 20 ms. The next run logs what the copies have. [The decision](../../decisions/records-in-memory.md#a-copy-on-the-disk) has every option's numbers.
 
-**What stays open.** It is a bug, and no limit, since 0.10.0 kept those rows unless its disk also stalled. Once the processes and their memory are gone, only the file system can have a row. A write to it may block for any time. So a stage either waits
-for it, and a stalled disk stops streams, or it goes on, and a kill loses rows. Both are promised against. 0.10.0 waited briefly for each batch, and so lost rows only
-in a stall. That wait was 37% of a stage's samples, for everyone. It was not built again for the hosts that lack a lasting `/dev/shm`, which an agent cannot tell in advance.
+**What stays open.**
 
-**Tests.** `test_a_running_session_s_rows_outlive_an_agent_and_its_memory`. `test_the_rows_of_an_agent_s_last_two_seconds_outlive_its_shared_memory` is expected to fail.
+- A host loses rows if its copy is late as well: its disk is stalled or full, or the thread gets no core for 2 ms. No fix is possible for the disk. Once the processes and
+  their memory are gone, only the file system can have a row, and a stage that waits for a stalled one stops streams, which is promised against.
+- So the gap stays. A copy cannot say that it is late to a disk that takes no write, and to close the gap would hide that loss, as 0.10.0 did.
+- A gateway loses about 20 ms of tokens, which is under one token of a stream at the main job's pace. To wait for a thread before each token would cost its event loop
+  70 µs a token, where a count costs 0.2. That is a bug, since a gateway could wait once for all the writes of a turn. It was not built.
+
+**Tests.** `test_the_rows_of_an_agent_s_last_two_seconds_outlive_its_shared_memory` now kills a real process straight after its last step. `tests/usage/test_stream_copy.py`
+has the gateway, and a whole cluster. `test_a_gateway_s_very_last_token_outlives_its_shared_memory` is expected to fail.
+
+**Cost.** A thread and three descriptors for each record, and 64 bytes of disk for each session. A step costs 10 to 40 µs more, or 70 µs if no device's time hides the copy.
+A gateway wakes a thread 50 times a second while it streams, and has 4 KiB of disk for each stream.
+
+**Wrong guess.** The first attempt said that any wait must cost what 0.10.0's did, 37% of a stage's samples. That copy was in Python, and was awaited before the device.

@@ -5,8 +5,16 @@ spill in memory, and a copy of its marks in memory.
 """
 
 import os
+import zlib
 from collections.abc import Collection
 from pathlib import Path
+
+import msgspec
+
+from ringserve.protocol.usage import Part
+
+UNLOGGED = "unlogged"
+"""In a run's folder, the copy that early builds of 0.15.0 made of its records."""
 
 
 def left_by(folder: Path, memory: Path, runs: Collection[int]) -> tuple[set[Path], bool]:
@@ -25,6 +33,14 @@ def left_by(folder: Path, memory: Path, runs: Collection[int]) -> tuple[set[Path
     for run in runs:
         records.update(_ours(memory, f"ringserve-returned-{run}-*"))
     return records, needed <= records
+
+
+def unlogged_in(folder: Path) -> list[tuple[Part, ...]]:
+    try:
+        data = zlib.decompress((folder / UNLOGGED).read_bytes())
+        return msgspec.msgpack.decode(data, type=list[tuple[Part, ...]])
+    except (FileNotFoundError, NotADirectoryError, zlib.error, msgspec.DecodeError):
+        return []
 
 
 def tidy(folder: Path, memory: Path, runs: Collection[int]) -> None:

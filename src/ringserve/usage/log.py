@@ -35,7 +35,7 @@ from ringserve.protocol.usage import Closed, Entry, Report
 from ringserve.rows import tenant_id
 from ringserve.system import in_place
 from ringserve.system.errors import RingserveError
-from ringserve.usage import unlogged
+from ringserve.usage.earlier_records import UNLOGGED
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 DAY_S = 86_400
@@ -83,6 +83,7 @@ class Disk:
     fsync: Callable[[int], None] = os.fsync
     segment_bytes: int = SEGMENT_BYTES
     memory: Path = Path("/dev/shm")
+    has_threads: bool = True
 
 
 @dataclass
@@ -194,13 +195,17 @@ class Log:
                     os.truncate(last.path, end - last.start)  # Its reserve is now this run's.
             stamp, _, layout = path.suffix[1:].partition("_")
             is_intact = not layout or (path / "intact").exists()
-            whole = stamp == self._page_cache + self._anchor and is_intact
+            whole = self.shares_page_cache(path) and is_intact
             self.unclosed[path] = Closed(run, end, whole, dead=stamp[16:] == self._anchor)
             self._unsynced += [each.path for each in segments[-2:]]
         self.ends[run] = end
         own = sum(each.run == self._run for each in self._segments)
         at = len(self._segments) - own
         self._segments[at:at] = segments
+
+    def shares_page_cache(self, folder: Path) -> bool:
+        """Whether all that an unclosed run wrote can be read back, though it was not synced."""
+        return folder.suffix[1:].partition("_")[0] == self._page_cache + self._anchor
 
     def note_streams(self, error: OSError | None, *, in_use: bool) -> None:
         """Tell the next run whether to expect a file of streams, and whether that lacks any."""
@@ -223,7 +228,7 @@ class Log:
                 for segment in self._segments:
                     if segment.path.parent == path:
                         segment.path = closed / segment.path.name
-                for marker in "intact", "streams", unlogged.NAME:
+                for marker in "intact", "streams", UNLOGGED:
                     (closed / marker).unlink(missing_ok=True)
         self.unclosed.clear()
 
@@ -369,7 +374,7 @@ class Log:
                 oldest.path.unlink()
                 if self._segments[0].run != oldest.run:
                     self.ends.pop(oldest.run, None)
-                    oldest.path.parent.rmdir()
+                    shutil.rmtree(oldest.path.parent)
 
     def owed(self, booked: dict[int, int]) -> list[int]:
         """The runs of which the ledger lacks something, oldest first."""

@@ -54,9 +54,11 @@ MAX_ENTRIES = 4 << 20
 """Sessions that may be owed at once: 256 MiB."""
 MIN_SPARE = 64
 RETRY_FULL_S = 1.0
+COPY_WAIT_S = 0.002
+"""The longest that a step waits for `record_copy`. No later one waits until that has caught up."""
 
-USED, DROPPED, DROPPED_CONFIRMED, LABEL_SIZE = range(4)
-"""The header's words. No entry from `USED` on is owed."""
+USED, DROPPED, DROPPED_CONFIRMED, LABEL_SIZE, COPY_TURNS, IS_COPIED = range(6)
+"""The header's words. No entry from `USED` on is owed. The last two are `record_copy`'s."""
 LABEL_AT = 64
 NOWHERE = 0
 """The entry that takes the marks of dropped sessions. It is never read."""
@@ -140,6 +142,7 @@ class Record:
         self._spare: list[int] = []
         """Free entries, with the lowest last."""
         self._full_until = 0.0
+        self._given_up = 0
 
     def __del__(self) -> None:
         if hasattr(self, "_map"):
@@ -152,8 +155,9 @@ class Record:
     def add(self, table: Table) -> None:
         """Record a batch that has been computed, before its output can leave."""
         while True:
+            header, entries = self._map.header, self._map.entries
             done, self._serial = _record.add(
-                table, PROBE, self._seats, self._map.entries, self._spare, self._serial
+                table, PROBE, header, self._seats, entries, self._spare, self._serial
             )
             if done == len(table):
                 return
@@ -166,6 +170,10 @@ class Record:
             if not self._spare:
                 self._map.header[DROPPED] += 1
                 self._spare.append(NOWHERE)
+
+    def await_copy(self) -> None:
+        """Call it before the output of the recorded batches leaves."""
+        self._given_up = _record.await_copy(self._map.header, self._given_up, COPY_WAIT_S)
 
     def _find_spare(self) -> None:
         """Take the lowest free entries: more when more are busy, so that searches stay rare."""

@@ -92,39 +92,36 @@ class RecordReader:
         slots = np.flatnonzero(owed) + window
         if not len(slots) and not newly_dropped:
             return None
-        return Ranges(self, self._parts(slots, marks, newly_dropped), slots, marks, dropped)
-
-    def owed(self, window: int) -> tuple[Part, ...]:
-        """All of a window's ranges that are not confirmed. This is no look, as `unlogged` is."""
-        marks = self.mapping.marks[window : window + WINDOW].copy()
-        owed = np.flatnonzero(marks != self.mapping.confirmed[window : window + WINDOW])
-        return self._parts(owed + window, marks[owed], False) if len(owed) else ()
-
-    def _parts(self, slots: npt.NDArray[np.intp], marks: Marks, dropped: bool) -> tuple[Part, ...]:
-        entries = self.mapping.entries.take(slots)
-        ranges = np.empty(len(slots), RANGE)
-        ranges["request"] = entries["request"].view("V16")[:, 0]
-        for field in ("session", "tenant", "began", "start"):
-            ranges[field] = entries[field]
-        ranges["end"] = marks & END_BITS
-        label = self.label
-        placements = entries["placement"]
-        return tuple(
-            Part(
-                replace(label.ring, placement=placement),
-                label.layer,
-                ranges[placements == placement].tobytes(),
-                dropped,
-                label.version > 1,
-            )
-            for placement in sorted(set(placements.tolist())) or [0]
-        )
+        parts = parts_of(self.label, mapping.entries.take(slots), marks, dropped=newly_dropped)
+        return Ranges(self, parts, slots, marks, dropped)
 
     def confirm(self, taken: Ranges) -> None:
         for slot, mark in zip(taken.slots.tolist(), taken.marks.tolist(), strict=True):
             self.mapping.write_word(HEADER_BYTES + slot * ENTRY.itemsize + CONFIRMED_AT, mark)
         if taken.parts[0].dropped:
             self.mapping.write_word(8 * DROPPED_CONFIRMED, taken.dropped)
+
+
+def parts_of(
+    label: Label, entries: npt.NDArray[np.void], marks: Marks, *, dropped: bool = False
+) -> tuple[Part, ...]:
+    """One for each placement."""
+    ranges = np.empty(len(entries), RANGE)
+    ranges["request"] = entries["request"].view("V16")[:, 0]
+    for field in ("session", "tenant", "began", "start"):
+        ranges[field] = entries[field]
+    ranges["end"] = marks & END_BITS
+    placements = entries["placement"]
+    return tuple(
+        Part(
+            replace(label.ring, placement=placement),
+            label.layer,
+            ranges[placements == placement].tobytes(),
+            dropped,
+            label.version > 1,
+        )
+        for placement in sorted(set(placements.tolist())) or [0]
+    )
 
 
 def new_record(roster: Roster, label: Label) -> RecordReader:

@@ -45,6 +45,8 @@ from ringserve.usage.streams import Streams, path_of
 
 ROUND_S = 2.0
 """An ended session is logged within two rounds."""
+COPY_S = 0.02
+"""How often a gateway's running streams are copied to its disk."""
 STALLED_S = 3.0
 SILENT_S = 10.0
 """A node that hears nothing for this long dials again, in case another loader leads now."""
@@ -89,6 +91,7 @@ class Reporter:
         self._round_began: float | None = None
         self._hurry = asyncio.Event()
         self._news = asyncio.Event()
+        self._streaming = asyncio.Event()
         self._link: Link | None = None
         self._trouble = Trouble()
         self._is_all_booked = False
@@ -133,10 +136,20 @@ class Reporter:
     def passed(self, client: int, delivery: Delivery, *, is_last: bool) -> None:
         """Record a request's first token or its end, before the gateway tells the client."""
         self.streams.put(client, delivery)
+        self._streaming.set()
         if not self._noted_streams or self.streams.error:
             self._writer.begin(self._noting_streams(in_use=True))
         if is_last:
             self.add(delivery, self.streams.end(client))
+
+    async def _copy_streams(self) -> NoReturn:
+        while True:
+            await self._streaming.wait()
+            await asyncio.sleep(COPY_S)
+            if not self.streams.has_running:
+                self._streaming.clear()
+            snapshot = self.streams.snapshot()
+            await self._writer.call(partial(self._scribe.stream_copy.write, snapshot))
 
     def _noting_streams(self, *, in_use: bool) -> Callable[[], None]:
         self._noted_streams = in_use
@@ -174,6 +187,7 @@ class Reporter:
                 stay_with_loader(self._identity, "usage", self._converse, silent_s=SILENT_S)
             )
             tasks.create_task(self._watch_disk())
+            tasks.create_task(self._copy_streams())
             while True:
                 await self._round()
                 await wait_at_most(ROUND_S, self._hurry)

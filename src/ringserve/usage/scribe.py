@@ -15,6 +15,7 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
+from operator import attrgetter
 from pathlib import Path
 from typing import Literal
 
@@ -34,8 +35,9 @@ from ringserve.protocol.usage import (
     Rings,
     Trouble,
 )
-from ringserve.usage import earlier_records, roster, streams, unlogged
+from ringserve.usage import earlier_records, record_copy, roster, stream_copy, streams
 from ringserve.usage.log import HARMLESS, REPORT_BYTES, WITH_ROSTER, Disk, Log
+from ringserve.usage.record_copy import RecordCopy
 from ringserve.usage.record_reader import Ranges, RecordReader
 
 STEP_S = 60
@@ -49,6 +51,7 @@ AT_ONCE = 2000
 """Deliveries in one entry."""
 ENTRY_BYTES = REPORT_BYTES * 15 // 16
 """Of those deliveries. Names that do not compress still fit in a report."""
+COPY = "copy"
 FULL = errno.ENOSPC, errno.EDQUOT
 
 log = logging.getLogger(__name__)
@@ -65,8 +68,10 @@ class Scribe:
         self._run = run
         self._folder = state_dir / "usage"
         self.log = Log(self._folder / "log", name, run, disk)
-        self._copy = unlogged.Copy(self.log.own_folder)
-        self._memory = disk.memory
+        self.copies: dict[Path, RecordCopy] = {}
+        """By record."""
+        self.stream_copy = stream_copy.StreamCopy(self._copy_path(run, "streams"))
+        self._memory, self._has_threads = disk.memory, disk.has_threads
         self.roster = roster.Roster(disk.memory, run) if role == "agent" else None
         self._records: dict[Path, RecordReader] = {}
         self._open: set[Path] = set()
@@ -83,8 +88,12 @@ class Scribe:
         self._unconfirmed_from = self._unconfirmed_end = 0
         self._ended: list[RecordReader] = []
         self._through = 0.0
-        self._has_stopped = self._has_closed = False
+        self._has_stopped = self._has_closed = self._has_swept = False
         self._look_back()
+
+    def _copy_path(self, run: int, name: str) -> Path:
+        """It is outside the run's folder, which an earlier release could then not remove."""
+        return self._folder / "log" / f"{COPY}-{run}.{name}"
 
     def _look_back(self) -> None:
         """Take what dead runs have left. What has to wait is tried again in each round."""
@@ -142,8 +151,20 @@ class Scribe:
             self._inherited.discard(path)
 
     def _take_copy(self, folder: Path, closed: Closed) -> None:
-        for parts in unlogged.left_in(folder):
+        groups = earlier_records.unlogged_in(folder)
+        pattern = self._copy_path(closed.run, "[0-9]*")
+        for path in sorted(pattern.parent.glob(pattern.name)):
+            groups += record_copy.left_in(path)
+        for parts in groups:
             self._append(Entry(0, parts=parts, left_by=closed.run))
+
+    def _sweep(self) -> None:
+        """Delete the other runs' copies. Call it once all those runs are closed."""
+        with suppress(OSError):
+            for path in (self._folder / "log").glob(f"{COPY}-*"):
+                if path.stem != self._copy_path(self._run, "0").stem:
+                    path.unlink()
+            self._has_swept = True
 
     def _note_loss(self, run: int | None = None) -> None:
         """Close this dead run, or all of them, with a gap."""
@@ -157,11 +178,19 @@ class Scribe:
 
     def _take_streams(self, folder: Path, closed: Closed) -> None:
         path = streams.path_of(self._memory, closed.run)
+        left, is_whole = [], closed.whole
         try:
             if path.exists() or (folder / "streams").exists():
-                self.deliver(0, list(streams.left_in(path)), left_by=closed.run)
+                left = list(streams.left_in(path))
         except (FileNotFoundError, ValueError, TypeError, msgspec.DecodeError):
-            self._closing = [replace(each, whole=False) for each in self._closing]
+            self._closing, is_whole = [replace(each, whole=False) for each in self._closing], False
+        # A count may fall, so the older copy that a power loss leaves could bill too much.
+        if not is_whole and self.log.shares_page_cache(folder):
+            sending = attrgetter("request", "generation", "began")
+            newer = set(map(sending, left))
+            copied = stream_copy.left_in(self._copy_path(closed.run, "streams"))
+            left += (each for each in copied if sending(each) not in newer)
+        self.deliver(0, left, left_by=closed.run)
 
     @property
     def trouble(self) -> Trouble:
@@ -212,6 +241,15 @@ class Scribe:
             self._append(Entry(now, through=now))
         self._open.add(reader.path)
         self._records[reader.path] = reader
+        self._begin_copies()
+
+    def _begin_copies(self) -> None:
+        for path in sorted(self._open - self.copies.keys()):
+            with suppress(OSError):  # It is tried again in each round.
+                name = self._copy_path(self._run, path.suffix[1:])
+                self.copies[path] = RecordCopy(name, self._records[path])
+                if self._has_threads:
+                    self.copies[path].start()
 
     def close_record(self, path: Path) -> None:
         """Nothing will write to the record again."""
@@ -221,6 +259,10 @@ class Scribe:
             self._release(path)
 
     def _release(self, path: Path) -> None:
+        if copy := self.copies.pop(path, None):
+            copy.close()
+            with suppress(OSError):
+                copy.path.unlink()
         self._records.pop(path).close()
         self._inherited.discard(path)
         roster.strike(path)
@@ -257,6 +299,7 @@ class Scribe:
             self.collected = asked
             return
         self._look_back()
+        self._begin_copies()
         if self.log.rotate(self.booked, now) and self._rings:
             self._describe(now, tuple(self._rings.items()))
         if self.clock_went_back and self._through > now + SKEW_S:
@@ -284,8 +327,6 @@ class Scribe:
                 if taken := reader.unlogged(window, began_before):
                     self._append(Entry(now, parts=taken.parts, left_by=left_by))
                     self._unconfirmed.append(taken)
-        owed = (reader.owed(window) for reader, own in windows.items() for window in own)
-        self._copy.write([] if last and not self._open else [*filter(None, owed)])
         self.deliver(now, [each for each in running if each.began < before])
         closed = []
         if self._inherited <= {reader.path for reader in self._ended} and not self._untaken:
@@ -308,6 +349,7 @@ class Scribe:
         self._is_confirmed()
         if self._has_closed and self.log.synced == self.log.end:
             roster.remove(self._memory, self._run)
+            self.stream_copy.remove()
         if self.log.synced >= self._closing_end and not self.log.lost_through:
             runs = [closed.run for closed in self.log.unclosed.values()]
             self.log.mark_closed()
@@ -315,6 +357,8 @@ class Scribe:
                 roster.remove(self._memory, run)
                 with suppress(OSError):
                     streams.path_of(self._memory, run).unlink()
+            if not self._has_swept:
+                self._sweep()
 
     def _is_confirmed(self) -> bool:
         """Free the records' entries that the last checkpoint logged, if they are durable now."""
@@ -341,6 +385,9 @@ class Scribe:
         return reader.path not in self._open
 
     def close(self) -> None:
+        while self.copies:
+            self.copies.popitem()[1].close()
+        self.stream_copy.close()
         self.log.close()
         if self.roster:
             self.roster.close()

@@ -8,10 +8,12 @@
 
 import mmap
 import os
+import zlib
 from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -31,44 +33,64 @@ def path_of(memory: Path, run: int) -> Path:
     return memory / f"ringserve-streams-{run}"
 
 
+class Snapshot(NamedTuple):
+    """What `stream_copy` needs."""
+
+    counts: bytes
+    sums: bytes
+    """Each slot's checksum, or 0 if its request has ended."""
+    slots: dict[int, bytes]
+    """Those that have changed since the last snapshot."""
+
+
 class Streams:
     def __init__(self, path: Path) -> None:
         self.error: OSError | None = None
-        """Why some request that is under way has no slot."""
+        """Why the file lacks some request that is under way."""
         self._path = path
         self._file: int | None = None
-        self._counts = memoryview(b"")
+        self._counts = _words()
+        """They are in the file, if there is one."""
+        self._sums = _words()
+        self._changed: dict[int, bytes] = {}
         self._slots: dict[int, int] = {}
         self._free: deque[int] = deque()
         self._used = 0
 
     def put(self, client: int, delivery: Delivery) -> None:
+        if client not in self._slots:
+            self._slots[client] = self._free.pop() if self._free else self._used
+            self._used = max(self._used, self._slots[client] + 1)
+        slot = self._slots[client]
+        data = msgspec.msgpack.encode(delivery)
+        data = len(data).to_bytes(2) + data
         try:
-            if self._file is None:
-                self._open()
-            if client not in self._slots:
-                self._slots[client] = self._free.pop() if self._free else self._used
-                self._used = max(self._used, self._slots[client] + 1)
-            slot = self._slots[client]
-            data = msgspec.msgpack.encode(delivery)
-            data = len(data).to_bytes(2) + data
-            if self._file is None or slot >= SLOTS or len(data) > SLOT_BYTES:
+            if slot >= SLOTS or len(data) > SLOT_BYTES:
                 raise OSError("a stream's count has no room in memory")
             self._counts[slot] = delivery.completion_tokens
-            os.pwrite(self._file, data, COUNTS_BYTES + slot * SLOT_BYTES)
+            self._sums[slot], self._changed[slot] = zlib.crc32(data), data
+            file = self._open() if self._file is None else self._file
+            os.pwrite(file, data, COUNTS_BYTES + slot * SLOT_BYTES)
         except OSError as error:
             self.error = OSError(f"{self._path.parent}: {error.strerror or error}")
 
-    def _open(self) -> None:
+    def snapshot(self) -> Snapshot:
+        changed, self._changed = self._changed, {}
+        used = min(self._used, SLOTS)
+        return Snapshot(self._counts[:used].tobytes(), self._sums[:used].tobytes(), changed)
+
+    def _open(self) -> int:
         file = os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
         try:
             os.posix_fallocate(file, 0, COUNTS_BYTES)
-            self._counts = memoryview(mmap.mmap(file, COUNTS_BYTES)).cast("I")
+            counts = memoryview(mmap.mmap(file, COUNTS_BYTES)).cast("I")
         except OSError:
             os.close(file)
             self._path.unlink()
             raise
-        self._file, self._counts[SLOTS] = file, SLOT_BYTES
+        counts[: self._used], counts[SLOTS] = self._counts[: self._used], SLOT_BYTES
+        self._file, self._counts = file, counts
+        return file
 
     def count(self, client: int, tokens: int) -> None:
         if (slot := self._slots.get(client, SLOTS)) < SLOTS:
@@ -76,14 +98,23 @@ class Streams:
 
     def end(self, client: int) -> int | None:
         """Return the request's slot. Give it to `free` once the end is logged and synced."""
-        return self._slots.pop(client, None)
+        slot = self._slots.pop(client, None)
+        if slot is not None and slot < SLOTS:
+            self._sums[slot] = 0
+            self._changed.pop(slot, None)
+        return slot
 
     def free(self, slot: int | None) -> None:
         """Clear a slot. Only this method may be called from another thread."""
-        if slot is not None and self._file is not None:
-            with suppress(OSError):
-                os.pwrite(self._file, bytes(2), COUNTS_BYTES + slot * SLOT_BYTES)
+        if slot is not None:
+            if self._file is not None:
+                with suppress(OSError):
+                    os.pwrite(self._file, bytes(2), COUNTS_BYTES + slot * SLOT_BYTES)
             self._free.append(slot)
+
+    @property
+    def has_running(self) -> bool:
+        return bool(self._slots)
 
     @property
     def in_use(self) -> bool:
@@ -99,12 +130,16 @@ class Streams:
     def close(self) -> None:
         if self._file is not None:
             os.close(self._file)
-        self._file, self._counts, self._used = None, memoryview(b""), 0
+        self._file, self._counts, self._used = None, _words(), 0
         self._free.clear()
 
 
+def _words() -> memoryview:
+    return memoryview(bytearray(COUNTS_BYTES)).cast("I")
+
+
 def left_in(path: Path) -> Iterator[Delivery]:
-    """The requests of a run that was killed. One that was still streaming has failed."""
+    """The requests of a run that was killed."""
     if path.stat().st_uid != os.geteuid():
         raise ValueError(f"{path} is another user's")
     data = path.read_bytes()
@@ -112,8 +147,13 @@ def left_in(path: Path) -> Iterator[Delivery]:
     slot_bytes = sum(counts[SLOTS:]) or UNSTATED_SLOT_BYTES
     for slot, at in enumerate(range(COUNTS_BYTES, len(data), slot_bytes)):
         if size := int.from_bytes(data[at : at + 2]):
-            left = msgspec.msgpack.decode(data[at + 2 : at + 2 + size], type=Delivery)
-            tokens = max(left.completion_tokens, counts[slot])
-            has_begun = tokens or left.prompt_tokens
-            result = "failed" if has_begun and left.result == "unknown" else left.result
-            yield replace(left, completion_tokens=tokens, result=result)
+            yield as_left(data[at + 2 : at + 2 + size], counts[slot])
+
+
+def as_left(data: bytes, count: int) -> Delivery:
+    """A killed run's request, from its slot and count. One that was still streaming has failed."""
+    left = msgspec.msgpack.decode(data, type=Delivery)
+    tokens = max(left.completion_tokens, count)
+    has_begun = tokens or left.prompt_tokens
+    result = "failed" if has_begun and left.result == "unknown" else left.result
+    return replace(left, completion_tokens=tokens, result=result)

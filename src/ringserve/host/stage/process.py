@@ -259,6 +259,7 @@ class _BlockingIO:
 
     async def wait_for_device(self, started: float, rows: int, slowdown: float) -> None:
         self._layers.wait(started, rows, slowdown)
+        self._record.await_copy()
 
     async def sleep(self) -> None:
         if has_hung_up(self._channel.fileno(), POLL_S):

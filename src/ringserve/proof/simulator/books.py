@@ -136,7 +136,7 @@ class Books:
             folder.mkdir(exist_ok=True)
             self._machines.add(node.machine)
             boot = b"%8d" % self._boots.get(node.machine, 0)
-            disk = Disk(lambda folder: boot, lambda descriptor: None, SEGMENT_BYTES, folder)
+            disk = Disk(lambda _: boot, lambda _: None, SEGMENT_BYTES, folder, has_threads=False)
             scribe = Scribe(folder, role, name, node.incarnation, disk)
             streams = Streams(path_of(folder, node.incarnation))
             self._runs[node] = _Run(node.incarnation, role, name, scribe, streams, is_stale=True)
@@ -221,6 +221,8 @@ class Books:
             running = node.core.answers.deliveries()
             self._workers.update([run.number] if running else [])
         scribe.checkpoint(run.now(node), asked, running)
+        for copy in scribe.copies.values():
+            copy.update()
         scribe.confirm(scribe.log.sync())
 
     def _lost(self) -> None:
