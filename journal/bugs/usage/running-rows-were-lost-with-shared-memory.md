@@ -11,6 +11,9 @@ and a gateway's running streams lack their tokens.
 and only after that for the copy, for at most 2 ms. After one such wait has failed, it waits no more until the copy has caught up. A gateway's log thread copies its
 running streams every 20 ms. The next run logs what the copies have. [The decision](../../decisions/records-in-memory.md#a-copy-on-the-disk) has every option's numbers.
 
+On real processes, we killed a whole cluster under eight streams and emptied its `/dev/shm`, once with each release. 0.14.0 billed none of the 359 tokens that had been
+received, and no row. Now it billed all 353, with their rows.
+
 **What stays open.**
 
 - A host loses rows if its copy is late as well: its disk is stalled or full, or the thread gets no core for 2 ms. No fix is possible for the disk. Once the processes and
