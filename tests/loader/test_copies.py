@@ -111,3 +111,20 @@ def test_the_hosts_of_a_queued_load_keep_its_credentials_through_a_restart_of_th
     world.ask(op.Wait(4))
     urls = {name: stock.shares.shares[-1].private_url for name, stock in world.stocks.items()}
     assert {name for name, url in urls.items() if url} == {"h1", "h2"}
+
+
+@pytest.mark.parametrize("later", ["join", "amendment", "load"])
+def test_a_url_with_no_credentials_leaves_the_live_generation_its_own(world, later):
+    secret, bare, same = "https://user:secret@d", "https://d", plan("d", PAIR)
+    live = world.load(same, private_url=secret).generation
+    if later == "amendment":
+        world.ask(op.Amend(plan("d", PAIR, drain_s=9), PIN, private_url=bare))
+    else:
+        world["h1"].slow_starts.update("d" * (later == "load"))
+        world.save(same, private_url=bare, force=later == "load")
+    world.stalled.add("h3")
+    world.ask(op.Replace("h2", "h3", wait=False))
+    world.run(2)
+    urls = {share.generation: share.private_url for share in world.stocks["h3"].shares.shares}
+    assert urls[live] == secret
+    assert later != "load" or "secret" not in urls[live + 1]

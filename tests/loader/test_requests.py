@@ -3,9 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve.loader.journal.state import KEPT_EVENTS
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.schema import Limits
-from tests.loader.world import PIN, Node, plan
+from tests.loader.world import PIN, Node, World, plan
 
 
 def test_a_repeated_save_makes_one_load_and_passes_its_own_guard(world):
@@ -140,3 +141,16 @@ def test_a_check_has_the_running_stages_costs_after_an_upgrade_too(world):
 
     assert costs(arithmetic="of a later release") == costs() != {}
     assert costs(row_bytes=2 * PIN.row_bytes) == {}
+
+
+def test_a_keyed_change_is_not_made_again_after_a_thousand_others():
+    world = World()
+    world.load(plan())
+    world.ask(drain := op.Drain(rings=("east",), change_id=1))
+    world.ask(op.Undrain(rings=("east",), change_id=2))
+    for number in range(3, KEPT_EVENTS + 4):
+        world.begin(op.Slow("west", 0, 1, change_id=number))
+    world.run(5)
+    world.restart()
+    world.ask(drain)
+    assert not world.core.state.resting_rings

@@ -67,7 +67,7 @@ def test_a_refused_load_leaves_the_password_alone():
     world = World()
     world.load(plan("a", EAST), private_url="right")
     why(world.save(plan("a", EAST), private_url="wrong", if_generation=7))
-    assert world.core._review.private_urls == {"a": "right"}
+    assert world.core._review.private_urls.of(world.core.state.live[1].load) == "right"
 
 
 def test_status_never_calls_a_new_load_retired():
@@ -86,7 +86,7 @@ def test_an_undrain_can_be_repeated_after_its_ring_has_left_the_plan(world):
 def test_an_amendment_passes_the_password_on():
     world = loaded("a")
     world.ask(op.Amend(plan("a", EAST), PIN, private_url="right"))
-    assert world.core._review.private_urls == {"a": "right"}
+    assert world.core._review.private_urls.of(world.core.state.live[1].load) == "right"
 
 
 def test_an_amendment_that_another_overtakes_fails():

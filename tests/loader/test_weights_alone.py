@@ -205,3 +205,74 @@ def test_an_unload_that_awaited_the_loader_refuses_no_load_that_waited_beside_it
     world.restart()
     assert isinstance(world.ask(op.Unload(1, age_s=8)), op.Unloaded)
     assert isinstance(world.save(plan("z", PAIR), age_s=load_s), op.Saved)
+
+
+@pytest.mark.parametrize("weights_alone", [False, True])
+@pytest.mark.parametrize("later", ["rollback", "load", "abort"])
+def test_a_slow_canary_takes_no_traffic_after_a_later_rollback_load_or_abort(
+    world, later, weights_alone
+):
+    finish(world, world.ship("b", FIRST))
+    world.run(20)
+    if later == "abort":
+        world.ask(op.Abort(world.ship("z", FIRST, share=0.01).generation))
+    else:
+        finish(world, world.roll_back() if later == "rollback" else world.ship("c", FIRST))
+
+    def hold(age_s):
+        follows = "plan" if weights_alone else ""
+        return world.save(plan("z", PAIR), share=0.5, follows=follows, age_s=age_s)
+
+    assert "a later call" in why(hold(15))
+    assert isinstance(hold(0), op.Saved)
+
+
+def test_a_slow_call_does_not_raise_a_share_that_a_later_one_has_lowered(world):
+    finish(world, world.ship("b", FIRST, share=0.5))
+    world.run(20)
+    world.ask(op.Share(2, 0))
+    assert "a later call" in why(world.ship("b", FIRST, share=0.5, age_s=15))
+    assert "a later call" in why(world.ask(op.Share(2, 0.5, age_s=15)))
+    assert world.core.state.live[2].load.share == 0
+
+
+@pytest.mark.parametrize("end", ["abort", "next checkpoint"])
+def test_an_amendment_outlasts_a_canary_of_weights_alone(world, end):
+    finish(world, world.ship("b", FIRST, share=0.1))
+    amended = replace(plan("b", PAIR, "h4", drain_s=77), limits=MOVED.limits)
+    assert world.ask(op.Amend(amended, PIN)) == op.Saved(2)
+    if end == "abort":
+        world.ask(op.Abort(2))
+    else:
+        finish(world, world.ship("c", FIRST, force=True))
+    today = world.ask(op.GetLoad("today")).load.plan
+    assert replace(today, model="b") == amended
+
+
+def test_an_amendment_of_a_canary_with_a_plan_of_its_own_ends_with_it(world):
+    finish(world, world.save(plan("b", PAIR), share=0.1))
+    assert world.ask(op.Amend(replace(FIRST, model="b", limits=MOVED.limits), PIN)) == op.Saved(2)
+    world.ask(op.Abort(2))
+    assert sessions(world) == 4096
+
+
+@pytest.mark.parametrize("follows", ["plan", "hosts"])
+def test_a_queued_load_keeps_a_move_though_the_generation_that_moved_is_unloaded(world, follows):
+    world["h3"].slow_starts.add("a")
+    world["h4"].slow_starts.add("a")
+    world.ask(op.Amend(plan("a", {"east": "h1 h3", "west": "h4"}), PIN, wait=False))
+    saved = world.save(plan("b", PAIR | {"west": "h4"}), follows=follows, next=True)
+    world["h3"].slow_starts.clear()
+    world.run(10)
+    assert ("a", "h1", "h3") in serving(world)
+    world.ask(op.Unload(1))
+    finish(world, saved)
+    assert ("b", "h1", "h3") in serving(world)
+
+
+def test_a_displaced_plan_is_told_that_it_still_comes_into_force(world):
+    world["h1"].slow_starts.add("b")
+    world.ship("b", FIRST)
+    saved = begin(world, replace(MOVED, model="b"), next=True)
+    world.ship("c", FIRST, next=True)
+    assert "generation 4, which keeps its plan" in why(world.ask(op.Wait(saved.generation)))

@@ -141,3 +141,22 @@ def test_check_refuses_a_model_that_would_not_fit_beside_another(cluster):
     other = cluster.plan(ring("east", "h1", 8), model=cluster.model(2, 8), name="b", **tables)
     assert "rename the ring" in cluster.run("check", other, "--beside", check=False).stderr
     cluster.run("check", cluster.plan(ring("west", "h1", 8), name="b", **tables), "--beside")
+
+
+def test_a_rollback_keeps_no_limits_under_which_its_weights_do_not_fit():
+    world = World()
+
+    def ask(model, layer_bytes, rows, **options):
+        sizes = Sizes(73 * 10**9, (layer_bytes,) * 12, (87_381,) * 12)
+        pin = replace(PIN, digests={"weights": model}, sizes=sizes)
+        written = replace(plan(model, EAST, strategy="swap"), limits=Limits(cache_rows=rows))
+        assert world.ask(operator.Save(ord(model), written, pin, **options)).generation
+        world.run(10)
+
+    ask("a", 8 * 10**9, 500_000)
+    world["h1"].slow_starts.add("b")
+    ask("b", 10**9, 1_500_000)
+    ask("c", 10**9, 1_500_000, follows="plan")
+    saved = world.roll_back()
+    assert world.core.state.live[saved.generation].load.plan.limits.cache_rows == 500_000
+    assert "cache_rows" in saved.notes[0]

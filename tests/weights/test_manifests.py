@@ -19,6 +19,7 @@ from ringserve.protocol.plan.values import PlanError
 from ringserve.weights.manifest import decode
 from ringserve.weights.pinning import make_manifest, read_plan
 from tests.backends.models import tiny_model
+from tests.cli.losses import halt
 from tests.faults.scenario import BRISK
 from tests.weights import releases
 from tests.weights.couriers import in_a_loop, some_hosts
@@ -431,3 +432,22 @@ def test_a_plan_whose_source_has_gone_can_be_amended_with_no_manifest(tmp_path, 
     assert read_plan(path, amended={loaded.model: pin}.get) == (loaded, pin)
     with pytest.raises(PlanError):
         read_plan(path, amended={}.get)
+
+
+@pytest.mark.parametrize("by", ["up", "recover"])
+def test_up_and_recover_refuse_new_weights_under_the_last_load_s_manifest(
+    cluster, tmp_path, web, by
+):
+    write_model(folder := tmp_path / "v1", 3, 1)
+    publish(folder, stand_in=BRISK)
+    rot(shutil.copytree(folder, tmp_path / "v2") / WEIGHTS)
+    east = ring("east", "h1", 3)
+    old, new = (cluster.plan(east, model=f"{web.url}/v{n}", stand_in=BRISK) for n in (1, 2))
+    cluster.up(replace(old, model=folder))
+    if by == "up":
+        cluster.down()
+        done = cluster.run("up", new, check=False)
+    else:
+        halt(cluster)
+        done = cluster.run("recover", "--plan", new, check=False)
+    assert done.returncode == 1 and f"{WEIGHTS} has changed since" in done.stderr

@@ -67,8 +67,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     cluster = Cluster(args.cluster)
-    given = read_plan(args.plan, None) if args.plan else None
     client = Client(args.cluster)
+    given = read_plan(args.plan, None, client.last_read) if args.plan else None
     named = [None if names is None else tuple(names) for names in (args.gateways, args.agents)]
     try:
         offer = _await_nodes(client, GetOffer(*named))

@@ -151,7 +151,7 @@ async def _supervise(
                 announce_start()
             processes.start([node for node in nodes if node not in members])
             client = Client(folder, patient=True, quiet_s=STARTING_S)
-            await start.load_or_resume(client, memory, given, nodes)
+            await start.load_or_resume(client, memory, given, nodes, args.plan)
             _announce(args, folder, memory, nodes, await start.wait_until_serving(client, nodes))
         except Exception:
             stop.set()

@@ -13,6 +13,7 @@ from ringserve.loader.failover.judge import cannot_start as cannot_start
 from ringserve.loader.fleet import Fleet, Node, Question
 from ringserve.loader.journal.journal import Journal
 from ringserve.loader.journal.live import LiveLoad, LiveRing, MoveBegan
+from ringserve.loader.private_urls import PrivateUrls
 from ringserve.loader.rollout.room import Room, Seen
 from ringserve.protocol.control import RingState, Unreachable, Verified, Verify
 from ringserve.protocol.fence import RingId
@@ -82,8 +83,7 @@ class Review:
         """When a command last asked for each generation. Its deadlines count from then."""
         self.phases: dict[int, dict[Phase, float]] = {}
         """When each phase of each load under way began."""
-        self.private_urls: dict[str, str] = {}
-        """Each model's URL with the credentials that an operator gave in it."""
+        self.private_urls = PrivateUrls()
         self.shareable: tuple[int, list[LiveLoad], list[LiveLoad]] = -1, [], []
         """The last result of `copies.shareable`, after the entry that it holds for."""
         self.drains: dict[tuple[RingId, int], Drain] = {}

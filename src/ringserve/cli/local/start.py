@@ -38,7 +38,7 @@ from ringserve.protocol.plan.diff import same_model
 from ringserve.protocol.plan.schema import Limits, Plan
 from ringserve.protocol.plan.url import is_url
 from ringserve.system.errors import RingserveError
-from ringserve.weights.pinning import refuse_half_replaced
+from ringserve.weights.pinning import read_plan, refuse_half_replaced
 
 POLL_S = 0.1
 EXPLAIN_S = 15.0
@@ -105,7 +105,11 @@ def settle_folder(folder: Path, nodes: list[Node], memory: Memory) -> None:
 
 
 async def load_or_resume(
-    client: Client, memory: Memory, given: tuple[Plan, Pin] | None, nodes: list[Node]
+    client: Client,
+    memory: Memory,
+    given: tuple[Plan, Pin] | None,
+    nodes: list[Node],
+    path: Path | None = None,
 ) -> None:
     """Load the plan if it has changed since `up` last loaded it. Otherwise resume the journal."""
     await client.ask(GetStatus(), Status)
@@ -119,6 +123,8 @@ async def load_or_resume(
         if live:
             say(f"resuming generation {live.generation} from the journal")
         return
+    if path and is_url(given[0].model):  # Only a running loader knows what was last read there.
+        await asyncio.to_thread(read_plan, path, None, client.last_read)
     last = (await client.ask(GetLoad("read", given[0].model), Fetched)).load
     before = (last.pin.inventory or None) if last else None
     refuse_half_replaced(given[0].model, given[1], lambda _: before)

@@ -122,6 +122,12 @@ def amend(intent: Intent, plan: Plan, written: Plan, *, serves: bool) -> Intent:
         before = intent.canary_before or (intent.canary if serves else None)
         if before and set(before.ring_names) == set(amended.ring_names):
             before = None
+        if amended.follows == "plan":  # The operator did not choose these weights.
+            earlier = intent.canary.plan
+            want, good = (
+                t and _with_settings(t, earlier, plan) for t in (intent.want, intent.good)
+            )
+            intent = replace(_with_good(intent, good) if good else intent, want=want)
         return replace(intent, canary=amended, canary_before=before and _on_hosts_of(before, plan))
     good, queued = intent.good, intent.queued
     if queued and queued.follows == "plan":  # A loader of 0.14.0 would start it as it stands.
@@ -287,11 +293,24 @@ def moved(
 
 
 def after_replace(intent: Intent, left: Mapping[str, str]) -> Intent:
-    """A queued load gets the new hosts too. It starts from its written plan, so that changes."""
+    """A queued load gets the new hosts too."""
+    return _move_queued(intent, {}, left)
+
+
+def after_move(intent: Intent, name: str, hosts: tuple[str, ...]) -> Intent:
+    """One that keeps the hosts follows an amendment's move, in case `want` is unloaded."""
+    is_following = intent.queued and intent.queued.follows
+    return _move_queued(intent, {name: hosts}, {}) if is_following else intent
+
+
+def _move_queued(
+    intent: Intent, running: Mapping[str, tuple[str, ...]], left: Mapping[str, str]
+) -> Intent:
+    """It starts from its written plan, so that changes."""
     if not (queued := intent.queued):
         return intent
     placed, written = (
-        moved(replace(queued, plan=plan), {}, left, replaces=True).plan
+        moved(replace(queued, plan=plan), running, left, replaces=True).plan
         for plan in (queued.plan, queued.written)
     )
     return replace(intent, queued=replace(queued, plan=placed, written=written))

@@ -92,7 +92,7 @@ class State(Struct):
     """The entry that last changed which rings rest."""
     events: list[Event] = []
     changes: dict[int, int] = {}
-    """The ids of the latest requests that must not be made twice. See `records.ChangeBegan`."""
+    """The ids of the requests that must not be made twice, kept for ever as `past` is."""
     runs: dict[int, Run] = {}
     runs_joined_at: dict[int, int] = {}
     """The entry that first noted each run."""
@@ -306,8 +306,6 @@ class State(Struct):
                 self._note_busy()
             case records.ChangeBegan():
                 self.changes[record.change_id] = record.generation
-                if len(self.changes) > KEPT_EVENTS:
-                    del self.changes[next(iter(self.changes))]
             case records.Noted():
                 self.events.append(record.event)
                 del self.events[:-KEPT_EVENTS]
@@ -535,10 +533,14 @@ class State(Struct):
         ring.hosts = ring.ring.hosts
         ring.newcomers = tuple(h for h in ring.hosts if h in ring.newcomers or h not in stayed)
         self._note_busy()
-        self._move_targets(ring, left, replaces=bool(move and move.replaces))
+        self._move_targets(ring, left, move)
         self._note_stand_ins(ring)
 
-    def _move_targets(self, ring: LiveRing, left: dict[str, str], *, replaces: bool) -> None:
+    def _move_targets(
+        self, ring: LiveRing, left: dict[str, str], move: records.MoveBegan | None
+    ) -> None:
+        replaces = bool(move and move.replaces)
+
         def moved(target: Target) -> Target:
             live = self.live.get(target.generation)
             running = live.standing() if live else {}
@@ -552,7 +554,11 @@ class State(Struct):
         live.target = moved(live.target)
         live.load = replace(live.load, plan=moved(replace(live.target, plan=live.load.plan)).plan)
         intent = intents.edit(self.intent(ring), moved)
-        self._intend(ring.lineage, intents.after_replace(intent, left) if replaces else intent)
+        if replaces:
+            intent = intents.after_replace(intent, left)
+        elif move and not move.automatic and self.is_wanted(live):
+            intent = intents.after_move(intent, ring.name, ring.ring.stage_hosts)
+        self._intend(ring.lineage, intent)
 
     def _retire_placements(self, move: Move) -> None:
         live = self.live.get(move.generation)
@@ -580,7 +586,7 @@ class State(Struct):
             ring.state = RingState.RETIRED
             ring.sequence = self.sequence
             if ring.move and ring.move.replaces:  # The ring may still be a failed load's way back.
-                self._move_targets(ring, ring.substitutions(), replaces=True)
+                self._move_targets(ring, ring.substitutions(), ring.move)
             ring.move = None
             ring.outgoing = None
         for generation, live in list(self.live.items()):

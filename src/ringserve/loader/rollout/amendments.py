@@ -92,11 +92,10 @@ def amend(
         changed |= _change_all_but_hosts(review, request, live, plan)
         for ring, hosts in moving:
             placements.begin(review, request, ring, hosts)
-        if not live.held:
+        if not live.held or live.target.follows == "plan":
             order.note(review, live.lineage, request, *choices)
         standbys.readmit(review, plan)
-        if request.private_url:
-            review.private_urls[plan.model] = request.private_url
+        review.private_urls.note(plan.model, request.private_url, live.generation)
         loads.try_again(review, live, changed=changed)
     follows_moves = request.wait and (moving or begun or not changed)
     unmoved = [ring for ring, _ in moving]

@@ -43,8 +43,11 @@ NO_SWAP_FOR_CANARIES = 'a held load runs beside the old one: use strategy "overl
 
 def save(review: Review, request: operator.Save) -> Saved | Progress:
     answer = _save(review, request)
-    if isinstance(answer, Saved) and request.private_url:
-        review.private_urls[request.plan.model] = request.private_url
+    if isinstance(answer, Saved):
+        is_new = not answer.joined
+        review.private_urls.note(
+            request.plan.model, request.private_url, answer.generation, is_new=is_new
+        )
     return answer
 
 
@@ -80,13 +83,14 @@ def _save(review: Review, request: operator.Save) -> Saved | Progress:
     )  # fmt: skip
     if request.share is not None:
         intent = intents.hold(intent, target, request.share)
+        intent = order.noted(review, intent, request.age_s, "canary")
     else:
         choices: list[order.Choice] = [] if asked.follows == "plan" else ["plan"]
         if not (choices and _has_weights(state, intent, request.pin)):
             choices.append("weights")
         intent = order.noted(review, intent, request.age_s, *choices)
         intent = (intents.load_next if request.next else intents.load)(intent, target)
-    _supersede(review, lineage, intent, number)
+    _supersede(review, lineage, intent, number, keeps_plan=asked.follows == "plan")
     _keep_drains(review, lineage, plan.name)
     standbys.readmit(review, plan)
     return Saved(number, notes=notes, warnings=placements.stranded_answers(review, lineage, plan))
@@ -273,7 +277,9 @@ def _await_rest(review: Review, lineage: int, request: operator.Save) -> Progres
     return Progress(why)
 
 
-def _supersede(review: Review, lineage: int, new: Intent, by: int) -> None:
+def _supersede(
+    review: Review, lineage: int, new: Intent, by: int, *, keeps_plan: bool = False
+) -> None:
     """Journal a new intent, and tell whoever waits for a change that it takes the place of."""
     state = review.state
     old = state.intents.get(lineage, Intent())
@@ -288,7 +294,11 @@ def _supersede(review: Review, lineage: int, new: Intent, by: int) -> None:
                 why = f"the amendment was {outcome}"
                 review.journal.write(records.AmendmentUndone(live.generation, why))
         else:
-            review.journal.write(records.LoadStopped(live.generation, outcome))
+            lives_on = (
+                keeps_plan and target.follows != "plan" and target is following.last_asked(old)
+            )
+            why = outcome + ", which keeps its plan" * lives_on
+            review.journal.write(records.LoadStopped(live.generation, why))
 
 
 def _keep_drains(review: Review, lineage: int, name: str) -> None:
@@ -318,6 +328,7 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
     if request.old_hosts and all(each.generation == earlier.generation for each in intent.wanted()):
         earlier = origin  # Nothing newer is rejected, so only the hosts are to go back.
     target = intents.restored(intent, earlier.target, number, old_hosts=request.old_hosts)
+    target = _fitting(target, earlier)
     notes: tuple[str, ...] = ()
     if request.old_hosts or not intent.layout:
         plan, notes = placements.as_placed(review, lineage, target.plan)
@@ -350,6 +361,18 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
     _supersede(review, lineage, intent, number)
     _keep_drains(review, lineage, target.plan.name)
     return replace(saved_as, warnings=placements.stranded_answers(review, lineage, target.plan))
+
+
+def _fitting(target: Target, earlier: LiveLoad) -> Target:
+    """Today's limits may be from a plan for smaller weights. Then the earlier ones come back."""
+    try:
+        check_depth(target.plan, earlier.load.pin.layers)
+        check_fit(target.plan, earlier.load.pin)
+    except PlanError:
+        limits = earlier.target.plan.limits
+        plan, written = (replace(each, limits=limits) for each in (target.plan, target.written))
+        return replace(target, plan=plan, written=written)
+    return target
 
 
 def _surprises(
@@ -457,7 +480,10 @@ def share(review: Review, request: operator.Share, begun: bool) -> Saved | Progr
 
 def _set_share(review: Review, change: Change, live: LiveLoad, share: float) -> None:
     if live.load.share != share:
-        review.journal.intend(live.lineage, replace(review.state.intent(live), share=share))
+        intent = review.state.intent(live)
+        order.check(review, intent, change, "canary")
+        intent = order.noted(review, replace(intent, share=share), change.age_s, "canary")
+        review.journal.intend(live.lineage, intent)
         note(review, change, "share", live.generation, f"{share * 100:g}%")
 
 
@@ -467,6 +493,7 @@ def promote(review: Review, request: operator.Promote) -> Saved | Progress:
     models.guard(state, request, live.lineage)
     intent = state.intent(live)
     if was_held := live.held:
+        order.check(review, intent, request, "canary")
         if intent.canary_before:
             return Progress(f"waiting for the amendment of generation {live.generation} to settle")
         now, then = len(intent.want.plan.rings) if intent.want else 0, len(live.load.plan.rings)
@@ -502,7 +529,8 @@ def abort(review: Review, request: operator.Abort) -> Unloaded | Progress:
     if state.is_wanted(live):
         models.guard(state, request, live.lineage)
         review.journal.write(records.LoadStopped(live.generation, "aborted"))
-        review.journal.intend(live.lineage, intents.abort(state.intent(live)))
+        intent = order.noted(review, intents.abort(state.intent(live)), request.age_s, "canary")
+        review.journal.intend(live.lineage, intent)
         note(review, request, "abort", live.generation)
     return Progress(f"generation {live.generation} is draining")
 

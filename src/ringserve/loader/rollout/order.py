@@ -13,7 +13,7 @@ from ringserve.loader.review import Review
 from ringserve.protocol.operator import Change, Save
 from ringserve.system.errors import RingserveError
 
-Choice = Literal["weights", "plan", "hosts"]
+Choice = Literal["weights", "plan", "hosts", "canary"]
 
 
 def check(
@@ -30,15 +30,12 @@ def check(
 
 
 def check_save(review: Review, intent: Intent, request: Save) -> None:
-    """A canary replaces nothing, and a load of weights alone takes any plan."""
-    if request.share is not None:
-        return
+    """A load of weights alone takes any plan."""
+    choices: list[Choice] = ["weights"] if request.share is None else ["weights", "canary"]
     if request.follows == "plan":
-        check(review, intent, request, "weights")
+        check(review, intent, request, *choices)
     elif not request.force:
-        choices: list[Choice] = (
-            ["weights", "plan"] if request.follows else ["weights", "plan", "hosts"]
-        )
+        choices += ["plan"] if request.follows else ["plan", "hosts"]
         check(review, intent, request, *choices, cure=", or pass --force")
 
 

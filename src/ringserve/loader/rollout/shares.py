@@ -84,7 +84,7 @@ class _Chains:
         self._signers = signer.signers
         agents = review.fleet.agents
         self._load = live.load
-        self._private_url = review.private_urls.get(live.load.plan.model, "")
+        self._private_url = review.private_urls.of(live.load)
         self._heirs = _hosts_if_queued(review.state, live)
         self._layers = {host: frozenset(layers) for host, layers in needs.items()}
         # A host with a folder and no stages is there to be the source.
@@ -183,7 +183,7 @@ class Sharing:
         state, nodes = review.state, review.fleet.joined()
         heard = [(node.link, node.fetching_news) for node in nodes]
         slow = self._slow.by_generation(review)
-        basis = state.sequence, heard, dict(review.private_urls), self.signer, slow
+        basis = state.sequence, heard, review.private_urls.revision, self.signer, slow
         if basis == self._basis:
             return []
         self._basis = basis
@@ -192,8 +192,7 @@ class Sharing:
         keep = frozenset(e.pin.inventory.digest() for e in kept if e.pin.inventory is not UNSET)
         before, self._addresses = self._addresses, dict(state.agents)
         has_moved = not before.items() <= self._addresses.items()
-        for model in review.private_urls.keys() - {load.plan.model for load in kept}:
-            del review.private_urls[model]
+        review.private_urls.keep_only(kept)
         needs = _needs(state, backs)
         chains = [
             _Chains(review, live, parts, needs[number], self.signer, slow.get(number, ()))
@@ -212,8 +211,7 @@ class Sharing:
             raise RingserveError("nothing was changed, since another `recover` has begun")
         if pin.inventory is UNSET:
             return Done()
-        if request.private_url:
-            review.private_urls[plan.model] = request.private_url
+        review.private_urls.note(plan.model, request.private_url)
         load = Load(-link, 0, plan, pin)  # No generation has such a number.
         live = LiveLoad(load, Target(load.generation, 0, plan, plan), 0)
         for ring in plan.rings:
