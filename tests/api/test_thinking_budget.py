@@ -4,12 +4,12 @@ import json
 
 import pytest
 
-from ringserve.backends.checked import Texts
 from ringserve.backends.features import THINK, THOUGHT, ThinkingBudget
 from ringserve.backends.sampling.thinking import Thought
 from ringserve.cli.reference import answer
 from ringserve.gateway.api.errors import ApiError
 from tests.api.turns import HI, THINKS, choice, scripted, tools
+from tests.known.marks import known
 
 BROODS = [["<:>", THINK, "so ", "and ", "so ", "and ", "so ", "and ", "so "], ["<asked>", THINK]]
 
@@ -56,20 +56,23 @@ def test_a_replay_goes_on_from_any_place_in_the_tag():
     assert forced == [None, None, None, 2, 3, 4, None, None]
 
 
-def test_only_the_rest_of_a_character_may_come_before_the_tag():
-    texts = [b"<think>", b"\xe6", b"\x80", b"\x9d", b"\x80\x9d", b"\x80\x9d\xe6", b"a", b""]
-    budget = ThinkingBudget(1, (THINK, THOUGHT), False, (7,))
-    answers = [0, 6], [0, 1], [0, 1, 2], [0, 1, 4]
-    endings = [Thought(budget, Texts(texts), answer).endings() for answer in answers]
-    assert endings == [[], [2, 3, 4], [2, 3], []]
-
-
-def test_a_budget_cuts_no_character(tmp_path):
+def cut_within_a_character(tmp_path):
     model = scripted(tmp_path, [THOUGHT, "12"], template=THINKS)
     first_byte = model.tokenizer.features.text("\u601d", False).tolist()[0]
-    said = choice(model, thinking_token_budget=2, max_tokens=5, logit_bias={first_byte: 100})
-    [character] = said["message"]["reasoning"]
-    assert character.encode()[0] == 0xE6
+    more = {"logit_bias": {first_byte: 100}, "return_token_ids": True}
+    return model, choice(model, thinking_token_budget=2, max_tokens=5, **more)
+
+
+def test_a_budget_forces_the_tag_where_0_14_0_did_even_within_a_character(tmp_path):
+    """One generation has one answer, so only a new `features.RULES` may move the tag."""
+    model, said = cut_within_a_character(tmp_path)
+    assert said["token_ids"][1] == model.tokenizer.features.text(THOUGHT, False)[0]
+
+
+@known("other tokens need a new `features.RULES`, and two releases then serve no generation alike")
+def test_a_budget_cuts_no_character(tmp_path):
+    thought = cut_within_a_character(tmp_path)[1]["message"]["reasoning"]
+    assert len(thought) == 1 and thought.encode()[0] == 0xE6
 
 
 def test_a_model_that_cannot_keep_a_budget_refuses_it(model, monkeypatch):

@@ -46,11 +46,6 @@ class Texts:
             raise DamagedError(DAMAGED_STATE)
         return text
 
-    def made_of(self, allowed: bytes) -> list[int]:
-        """The tokens whose texts have only these bytes, and at least one."""
-        texts = enumerate(self._texts)
-        return [token for token, text in texts if text and not text.lstrip(allowed)]
-
     def __reduce__(self) -> tuple[object, ...]:
         """Another process gets a plain list."""
         return list, ([self[token] for token in range(len(self._texts))],)

@@ -151,12 +151,9 @@ class _Session:
             np.copyto(logits, -np.inf, where=~allowed)
         if self.position - self._prompt_tokens < self._min_tokens:
             logits[stop_tokens] = -np.inf
-        if self._thought and (forced := self._thought.forced()) is not None:
-            # A character is finished first. A grammar does that by forbidding the tag.
-            only = [forced] if self.masks else self._thought.endings() or [forced]
-            if (kept := logits[only]).max() > -np.inf:
-                logits[:] = -np.inf
-                logits[only] = kept
+        forced = self._thought.forced() if self._thought else None
+        if forced is not None and logits[forced] > -np.inf:  # A grammar first ends a character.
+            logits[:forced] = logits[forced + 1 :] = -np.inf
 
     def _has_call(self) -> bool:
         """Whether the answer ends with a call's whole JSON. Within a string, quotes are escaped."""

@@ -1,11 +1,7 @@
 """Ends a model's thinking at the request's budget, by making the closing tag its only choice."""
 
-from codecs import utf_8_decode
-
 from ringserve.backends.checked import Texts
 from ringserve.backends.features import ThinkingBudget, opens_thinking
-
-_CONTINUATION = bytes(range(0x80, 0xC0))
 
 
 class Thought:
@@ -37,20 +33,3 @@ class Thought:
         closing = list(budget.closing)
         begun = (count for count in range(1, len(closing)) if tokens[-count:] == closing[:count])
         return closing[max(begun, default=0)]
-
-    def endings(self) -> list[int]:
-        """If the answer ends within a character, the tokens that continue it and begin no other."""
-        tail = bytes(self._text[-3:])
-        begun = tail[utf_8_decode(tail, "replace", False)[1] :]
-        if not begun:
-            return []
-        tails = self._texts.made_of(_CONTINUATION)
-        return [token for token in tails if _is_utf_8(begun + self._texts[token])]
-
-
-def _is_utf_8(start: bytes) -> bool:
-    try:
-        utf_8_decode(start, "strict", False)
-    except UnicodeDecodeError:
-        return False
-    return True
