@@ -773,6 +773,7 @@ and not all of those have an entry.
 - [An upgrade from 0.10.0 fenced a long journal, and never converted it](upgrades/long-journal-is-never-converted.md)
 - [A second upgrade from 0.10.0 preferred the first try's log](upgrades/second-upgrade-takes-a-stale-log.md)
 - [With a slip in `url_file`, the installers stopped every loader and succeeded](upgrades/slip-in-the-url-stops-every-loader.md)
+- [A stream that moved between the releases lost a log probability, or repeated its ids](upgrades/resumed-stream-changes-its-layout.md)
 
 ## Commands
 

@@ -16,4 +16,4 @@ unchanged, since a program may read the field from every chunk.
 **Tests.** `test_every_token_id_has_its_log_probability`, `test_each_has_its_log_probability_however_the_answer_ends`, and the two tests of the helpers beside the first.
 Both scripts pass.
 
-**Cost.** A helper's stream can have one more event. If one is cut between the two events of that write, and resumed on 0.14.0, a piece is lost or repeated.
+**Cost.** A helper's stream can have one more event. [0.14.0 cannot resume such a stream](../upgrades/resumed-stream-changes-its-layout.md).

@@ -12,6 +12,7 @@ from ringserve.gateway.api.ids import (
     key_nonce,
     parse_completion_id,
 )
+from ringserve.gateway.api.layouts import holds_notes
 from ringserve.gateway.api.streams import HEADER, bad_id, parse_event_id
 from ringserve.gateway.conversation import recognise
 from ringserve.gateway.copies import Scope, checked
@@ -33,7 +34,8 @@ def resuming(arrival: Arrival, event_id: bytes, cluster_id: str = "") -> Arrival
         raise ApiError("idempotency_key_reused", text, param=HEADER)
     scope = Scope(cluster_id, arrival.tenant, completion.request, completion.load_id)
     copy = checked(scope, arrival.ask.copy) if arrival.keeps_copy else b""
-    return replace(arrival, key=str(completion), position=position, copy=copy)
+    ask = replace(arrival.ask, holds_notes=holds_notes(arrival.ask, position))
+    return replace(arrival, ask=ask, key=str(completion), position=position, copy=copy)
 
 
 def make_request(now: float, arrival: Arrival, random: Random) -> tuple[Request, ApiError | None]:

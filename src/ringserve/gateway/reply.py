@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.ids import CompletionId
+from ringserve.gateway.api.layouts import layout_of
 from ringserve.gateway.api.response import Heading
 from ringserve.gateway.api.streams import EventIds
 from ringserve.gateway.bills import Bills
@@ -109,7 +110,9 @@ class Reply:
         self._hold = hold
         self._writer: Writer | ChoicesWriter
         self._api = APIS[arrival.ask.endpoint]
-        self._ids = EventIds(arrival.position, self._api.numbered)
+        helper = _helper(connection) if arrival.ask.stream else b""
+        self._helper, marks = layout_of(arrival.ask, helper, arrival.position)
+        self._ids = EventIds(arrival.position, self._api.numbered, marks)
         self._ring = 0
         self._waiting = _Queue()
         self._copy = bytearray()
@@ -159,9 +162,8 @@ class Reply:
         self.heading = heading
         ask = self.arrival.ask
         created = heading.id.born // 1000 or int(self.arrival.unix_time)
-        headers = self.connection.current.headers if ask.stream else {}
-        if b"x-stainless-helper-method" in headers:
-            heading = replace(heading, helper=headers.get(b"x-stainless-lang", b""))
+        if self._helper:
+            heading = replace(heading, helper=self._helper)
         self._writer = writer_for(heading, created, ask)
         if not ask.stream:
             return
@@ -244,6 +246,12 @@ class Reply:
             self._bills.writing(self.arrival.client, tokens, self.connection)
             self.silent_since = 0
             self.connection.stream(self._marked(data), tokens)
+
+
+def _helper(connection: Connection) -> bytes:
+    """See `Heading.helper`."""
+    headers = connection.current.headers
+    return headers.get(b"x-stainless-lang", b"") * (b"x-stainless-helper-method" in headers)
 
 
 def _names(name: CompletionId, label: str) -> bytes:

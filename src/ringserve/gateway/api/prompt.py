@@ -321,7 +321,7 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
     logprobs = sampling.logprobs is not None
     options = replace(prompt.options, sampler=sampler, logprobs=logprobs)
     silent = _silent(sampling, features) if ask.extras.skip_special_tokens else frozenset()
-    style = Style(thinking, calling, logprobs, silent, ask.token_ids)
+    style = Style(thinking, calling, logprobs, silent, ask.token_ids and not ask.holds_notes)
     prompt = replace(prompt, options=options, style=style)
     return replace(prompt, style=_style(prompt, options.seed))
 

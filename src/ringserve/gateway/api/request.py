@@ -146,6 +146,8 @@ class Ask(Struct, frozen=True):
     include_usage: bool = False
     continuous_usage: bool = False
     token_ids: bool = False
+    holds_notes: bool = False
+    """As in 0.14.0, log probabilities wait for their text even with `token_ids`."""
     event_ids: bool = False
     """It is a stream that can be resumed."""
     cache_salt: bytes = b""
