@@ -6,14 +6,21 @@ right by itself does not change.
 """
 
 import functools
+from collections.abc import Iterable
 
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 
 from ringserve.system.confined import renew_time
 
-_LIMITS = LLParserLimits(verbose_errors=False, step_lexer_fuel=4_000_000)
+_LIMITS = LLParserLimits(
+    verbose_errors=False,
+    step_lexer_fuel=4_000_000,
+    max_items_in_row=500_000,
+    step_max_items=4_000_000,
+)
 """Bounds on the work of compiling, and of one token's mask. A choice among a thousand keys, each
-in every spelling, needs more than llguidance's default, and a step with many digits more still."""
+in every spelling, needs more than llguidance's default, and a step with many digits more still.
+A row has an item for each key or branch that may come next, so it may be as large as a grammar."""
 _OPTIONS = '%llguidance {"no_forcing": true}\n'
 
 _tokenizer: LLTokenizer
@@ -45,11 +52,23 @@ def problem_of(grammar: str) -> str:
 
 def is_empty(grammar: str, fuel: int) -> bool | None:
     """Whether no byte can begin a match, or None if so much work cannot tell."""
-    limits = LLParserLimits(verbose_errors=False, initial_lexer_fuel=fuel, step_lexer_fuel=fuel)
-    matcher = compiled(_bytes(), grammar, limits)
+    matcher = _with_fuel(grammar, fuel)
     if not matcher.is_error():
         return False
     return True if _problem(matcher).startswith("NoExtension") else None
+
+
+def can_begin(grammar: str, starts: Iterable[str], fuel: int) -> bool:
+    """Whether so much work shows that each of these texts begins some match."""
+    matcher = _with_fuel(grammar, fuel)
+    return not matcher.is_error() and all(
+        matcher.validate_tokens(list(start.encode())) == len(start) for start in starts
+    )
+
+
+def _with_fuel(grammar: str, fuel: int) -> LLMatcher:
+    limits = LLParserLimits(verbose_errors=False, initial_lexer_fuel=fuel, step_lexer_fuel=fuel)
+    return compiled(_bytes(), grammar, limits)
 
 
 def take_tokens(texts: list[bytes]) -> None:
