@@ -33,17 +33,22 @@ def test_the_python_client_raises_wherever_a_hidden_cut_falls(kind):
     list(api.create(model="m", messages=[], max_tokens=9, stream=True))
 
 
-def test_only_a_python_client_behind_a_proxy_gets_gzip_and_only_if_it_accepts_that():
+def test_only_a_python_client_gets_gzip_and_only_if_it_accepts_that():
     def mark(headers):
         return cut_mark(headers, http_1_0=False, needs_name=False)
 
-    assert mark(DIRECT) == mark({b"accept-encoding": b"gzip"}) == CutMark()
+    assert mark({b"accept-encoding": b"gzip"}) == CutMark()
     assert mark(PYTHON).in_gzip and mark(DIRECT | {b"x-forwarded-for": b"::1"}).in_gzip
     assert mark({b"connection": b"keep-alive"} | PYTHON).in_gzip
     assert mark(PYTHON | {b"x-stainless-raw-response": b"stream"}) == CutMark(in_gzip=True)
     for accepted in (b"identity", b"gzip;q=0", b""):
         plain = mark(PYTHON | {b"accept-encoding": accepted})
         assert plain.start and not plain.in_gzip
+
+
+def test_the_python_client_gets_gzip_behind_a_proxy_that_changes_no_header():
+    mark = cut_mark(DIRECT, http_1_0=False, needs_name=False)
+    assert mark.in_gzip and mark.start
 
 
 def test_a_whole_stream_in_gzip_reads_as_any_other(served):
@@ -59,7 +64,7 @@ def test_a_whole_stream_in_gzip_reads_as_any_other(served):
             assert "".join(piece.decode() for piece in raw.iter_bytes()).endswith("[DONE]\n\n")
     with openai.OpenAI(base_url=f"{url}/v1", api_key="k") as client:
         direct = client.chat.completions.create(**ask, max_tokens=6, stream=True)
-        assert list(direct) and "Content-Encoding" not in direct.response.headers
+        assert list(direct) and direct.response.headers["Content-Encoding"] == "gzip"
     with anthropic.Anthropic(base_url=url, api_key="k", **options) as client:
         events = client.messages.create(**ask, max_tokens=6, stream=True)
         assert [each.type for each in events][-1] == "message_stop"

@@ -3,6 +3,9 @@
 import subprocess
 import sys
 
+import httpx2
+import openai
+
 from ringserve.gateway.web.cut_marks import Marker, cut_mark
 from tests.client.scripted import event
 from tests.client.stock import NODE
@@ -23,6 +26,17 @@ def raises(body):
     return b"SyntaxError" in ran.stderr
 
 
+def raises_in_python(body):
+    reply = httpx2.MockTransport(lambda _: httpx2.Response(200, content=iter([body])))
+    http = httpx2.Client(transport=reply)
+    with openai.OpenAI(base_url="http://any", api_key="k", http_client=http) as client:
+        try:
+            list(client.chat.completions.create(model="m", messages=[], stream=True))
+        except (UnicodeDecodeError, openai.APIError):
+            return True
+    return False
+
+
 @NODE
 @known("it drops an unfinished line, and its `fetch` accepts unfinished gzip")
 def test_the_javascript_client_raises_wherever_a_hidden_cut_falls():
@@ -32,12 +46,9 @@ def test_the_javascript_client_raises_wherever_a_hidden_cut_falls():
     assert raises(sent[:-30])
 
 
-@known("the request looks direct, and a direct stream is left as programs know it")
-def test_the_python_client_gets_gzip_behind_a_proxy_that_changes_no_header():
-    sent = {
-        b"accept-encoding": b"gzip",
-        b"connection": b"keep-alive",
-        b"x-stainless-lang": b"python",
-    }
-    given(cut_mark(sent, http_1_0=True, needs_name=False).in_gzip)
-    assert cut_mark(sent, http_1_0=False, needs_name=False).in_gzip
+@known("a prefix of an event is no error, and only gzip has an end that the client checks")
+def test_the_python_client_raises_wherever_a_hidden_cut_falls_with_gzip_turned_off():
+    marker = Marker(cut_mark({b"x-stainless-lang": b"python"}, http_1_0=True, needs_name=False))
+    sent = marker.marked(event(1), False) + marker.marked(event(2), False)
+    given(raises_in_python(sent))
+    assert raises_in_python(sent[:-30])

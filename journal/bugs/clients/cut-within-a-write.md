@@ -10,9 +10,9 @@ when the inner one speaks 1.1 to the gateway.
 
 **Cause.** A mark is a state of the client's parser, and each event must pass through other states.
 
-**Fix.** A content coding has its own end, and every proxy leaves it alone. `httpx2` raises on gzip that lacks its trailer, so a Python client behind any proxy now gets its stream as
-uncompressed gzip, if it accepts that. A request counts as direct only if it has the client's own `Connection: keep-alive`, in its usual place, and no `X-Forwarded-For`.
-The first version ignored the place, and a tester, a model, hid a cut with an nginx that sets that same header. A proxy that keeps the header where it was, and names no client, still passes for none.
+**Fix.** A content coding has its own end, and every proxy leaves it alone. `httpx2` raises on gzip that lacks its trailer, so a Python client now gets its stream as
+uncompressed gzip, if it accepts that. Two earlier versions gave that only to requests that looked relayed. A tester, a model, hid a cut from the first with an nginx that sets `Connection: keep-alive`,
+and `unseen-proxy-hides-a-cut-from-python.py` hid one from the second. A proxy need change no header, so the gateway no longer guesses.
 The mark stays inside the gzip, since `httpx` 0.29, which older releases of the clients use, does not check the trailer.
 
 **Why no fix is possible for the rest.** The gateway chooses only the headers and the body, and such a proxy turns any prefix of the body into a clean end.
@@ -29,5 +29,5 @@ The same holds in Python for a cut between the headers and the body's first byte
 **Tests.** `test_the_python_client_raises_wherever_a_hidden_cut_falls` tries every byte, with both clients.
 `test_the_python_client_tells_a_cut_stream_from_a_whole_one_behind_two_nginx` has the second hole. `test_the_javascript_client_raises_wherever_a_hidden_cut_falls` is expected to fail.
 
-**Cost.** Only for those clients behind a proxy: 1.5 µs and 16 bytes a write, and 9 KB a stream. The mark alone takes 0.3 µs and 6 bytes. A program that reads such a response with `iter_raw`
+**Cost.** For those clients, also with no proxy: 1.5 µs and 16 bytes a write, and 9 KB a stream. The mark alone takes 0.3 µs and 6 bytes. A program that reads such a response with `iter_raw`
 sees gzip, unless it sends `Accept-Encoding: identity`, as the shipped transport does. The client's error is now `APIConnectionError`.

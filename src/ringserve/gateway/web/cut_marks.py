@@ -33,7 +33,7 @@ _ANY_NAME = b"event: content_block_delta\n"
 
 def cut_mark(headers: Mapping[bytes, bytes], *, http_1_0: bool, needs_name: bool) -> CutMark:
     language = headers.get(b"x-stainless-lang")
-    if language == b"python" and (http_1_0 or _is_relayed(headers)):
+    if language == b"python":  # A proxy need not show in any header.
         codings = headers.get(b"accept-encoding", b"").replace(b" ", b"").split(b",")
         # A program that asks for the body itself may decode each piece alone.
         is_raw = headers.get(b"x-stainless-raw-response") == b"stream" and not http_1_0
@@ -42,13 +42,6 @@ def cut_mark(headers: Mapping[bytes, bytes], *, http_1_0: bool, needs_name: bool
     if language == b"js" and not (b"ringserve-copy" in headers or b"last-event-id" in headers):
         return CutMark(_ANY_NAME * needs_name + _NO_JSON, b":\n", begins_event=True)
     return CutMark()
-
-
-def _is_relayed(headers: Mapping[bytes, bytes]) -> bool:
-    """Python's clients send this `Connection` after `Accept-Encoding`. nginx puts its own first."""
-    order = [name for name in headers if name in (b"accept-encoding", b"connection")]
-    is_as_sent = headers.get(b"connection") == b"keep-alive" and order[0] == b"accept-encoding"
-    return not is_as_sent or b"x-forwarded-for" in headers
 
 
 class Marker:
