@@ -774,6 +774,7 @@ and not all of those have an entry.
 - [A second upgrade from 0.10.0 preferred the first try's log](upgrades/second-upgrade-takes-a-stale-log.md)
 - [With a slip in `url_file`, the installers stopped every loader and succeeded](upgrades/slip-in-the-url-stops-every-loader.md)
 - [A stream that moved between the releases lost a log probability, or repeated its ids](upgrades/resumed-stream-changes-its-layout.md)
+- [0.14.0's `batch` saved errors for lines that the new command had got answered](upgrades/older-batch-saves-errors.md)
 
 ## Commands
 

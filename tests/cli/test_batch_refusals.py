@@ -168,3 +168,25 @@ def test_a_run_whose_name_has_no_model_goes_on_with_its_answers_model(gateway, t
 
     gateway.models, gateway.refuse = ["small", "big"], refuse
     assert (gateway.batch(), ends(tmp_path)) == (None, dict.fromkeys(("q0", "q1", "q2"), "big"))
+
+
+def suits_0_14_0(output):
+    """Its command refuses an output that begins in any other way."""
+    return bool(re.match(rb'{"id":"batch_req_[0-9a-f]{48}_', output.read_bytes()))
+
+
+def test_an_earlier_command_cannot_continue_a_run_whose_bodies_it_would_change(gateway, tmp_path):
+    output = tmp_path / "out.jsonl"
+    assert gateway.batch() is None and not suits_0_14_0(output)
+    first = output.read_bytes().splitlines(True)[0]
+    output.write_bytes(re.sub(rb"(?<=batch_req_.{16}).{33}", b"5a" * 16 + b"_", first))
+    assert suits_0_14_0(output)  # As if it had begun the run.
+    assert gateway.batch() is None and not suits_0_14_0(output)
+    sent = len(gateway.bodies)
+    assert gateway.batch() is None and len(gateway.bodies) == sent
+    assert ends(tmp_path) == dict.fromkeys(("q0", "q1", "q2"), "big")
+
+
+def test_an_earlier_command_can_continue_a_run_whose_lines_name_their_models(gateway, tmp_path):
+    write(tmp_path, [request(0, body={"model": "small", "prompt": "a"})])
+    assert gateway.batch() is None and suits_0_14_0(tmp_path / "out.jsonl")

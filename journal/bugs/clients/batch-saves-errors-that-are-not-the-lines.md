@@ -19,7 +19,7 @@ The default model's hash is part of the run's name, and every line is sent with 
 **Tests.** `tests/cli/test_batch_refusals.py`, and `test_lines_that_are_left_when_their_generation_retires_stay_open`. The three scripts pass.
 
 **Cost.** A file that names a model which is not served is refused whole, before any line is sent. A line that keeps failing
-costs one more billed token. If 0.14.0 continues a run of this release, a line that was answered but not saved gets a 422, since its body differs.
+costs one more billed token. [0.14.0 cannot continue](../upgrades/older-batch-saves-errors.md) a run whose lines name no model.
 
 **A bug in that fix.** A tester, a model, showed that an unloaded model's waiting lines filled the window, so that no line of a sound model was ever sent
 (`batch-is-blocked-by-another-models-lines.py`). A line that is turned away three times is now set aside, with its model's other lines if none was answered

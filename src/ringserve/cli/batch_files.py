@@ -29,8 +29,12 @@ from ringserve.system.files import sync_folder
 _HAS_MODEL = "0" * 8
 """In a name, the default model's hash follows this. Names from 0.14.0 are random there."""
 _START = re.compile(
-    rb'(?:\xef\xbb\xbf)?\s*{"id": ?"(batch_req_([0-9a-f]{16})([0-9a-f]{16})[0-9a-f]{16}_)'
+    rb'(?:\xef\xbb\xbf)?\s*{"id": ?"(batch_req_([0-9a-f]{16})([0-9a-f]{16})[0-9a-f]{16})[_-]'
 )
+_NAMES_MODEL = b"-"
+"""In the first id, it takes the place of the `_` before the number, once lines with no `model` are
+sent with one. 0.14.0 then refuses the output: it would send them as they are, under the same keys,
+and save errors for those that were answered."""
 _BREAKS = re.compile(rb"\xc2\x85|\xe2\x80[\xa8\xa9]")
 """JSON allows these characters in a string, but Python's `splitlines` ends a line at each."""
 
@@ -95,8 +99,14 @@ class Files:
             self._model_hash = _hash_of(default_model or "")
             self._run = f"batch_req_{self._digest}{self._model_hash}{secrets.token_hex(8)}_"
             self._append(_opening(self._run))
+            self._name_end = self._size
             self.sync()
             sync_folder(Path(self._output.name).parent)
+        if default_model and None in self.models:
+            self.check_output()
+            with open(self._output.name, "r+b") as start:  # The output itself only appends.
+                os.pwrite(start.fileno(), _NAMES_MODEL, self._name_end - 1)
+            self.sync()
 
     def id(self, line: Line) -> str:
         return f"{self._run}{line.number}"
@@ -160,7 +170,7 @@ class Files:
                 whose = "another input or `--generation`" if found else "something else"
                 text = f"{self._output.name} holds the output of {whose}; name a new file"
                 raise RingserveError(text)
-            self._run, self._model_hash = found[1].decode(), found[3].decode()
+            self._run, self._model_hash = found[1].decode() + "_", found[3].decode()
             self._name_end = found.end()
 
     def _read_results(self) -> None:
@@ -184,7 +194,7 @@ class Files:
     def _note_result(self, text: bytes) -> bool:
         try:
             result = msgspec.json.decode(text, type=_Result)
-            number = int(result.id.removeprefix(self._run))
+            number = int(result.id.replace(_NAMES_MODEL.decode(), "_").removeprefix(self._run))
             query = "select is_named from lines where line = ? and not is_done"
             [(is_named,)] = self._seen.execute(query, (number,))
         except (ValueError, OverflowError, msgspec.DecodeError):
