@@ -3,7 +3,7 @@
 
 // No pattern has the flag `m`, under which a line would also end at a U+2028 in the answer's text.
 const LAST_EVENT = /(^|\n)(data: \[DONE\]|event: (error|message_stop|response\.(completed|incomplete)))(\n|$)/;
-const PASSING_ERROR = /(^|\n)event: error\n[^\n]*"(gateway_stopping|stream_resumed)"/;
+const PASSING_ERROR = /(^|\n)event: error\n[^\n]*"(gateway_stopping|stream_resumed|store_unavailable)"/;
 const isStream = (response) => response.headers.get("content-type")?.startsWith("text/event-stream");
 // Flex work gets its status line long before its body, and only a whole body is an answer.
 const settled = async (response) => (isStream(response) ? response : new Response(await response.arrayBuffer(), response));

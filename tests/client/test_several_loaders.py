@@ -1,12 +1,15 @@
 """A `Control` finds the loader that answers, and sends only what it was given."""
 
 import ssl
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 
 from ringserve.client import https
 from ringserve.client.control import Control
 from ringserve.client.https import ControlError, Https
+from tests.certificates import certificate
 
 URLS = ["https://bad", "https://good"]
 ANY = https.Operation("GET", "read", lambda self: None)
@@ -52,6 +55,36 @@ def test_a_bad_certificate_is_raised_only_if_every_loader_has_one(loaders):
     loaders["good"] = expired
     with pytest.raises(ssl.SSLCertVerificationError):
         Https(URLS, "t", None, 60).call(ANY, {})
+
+
+class Answering(BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.wfile.write(b'HTTP/1.0 200 OK\r\n\r\n"here"')
+
+
+def test_a_client_trusts_what_its_ca_file_holds_now(tmp_path):
+    old, new, ca = certificate(), certificate(), tmp_path / "ca.pem"
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+
+    def serve_with(own):
+        (tmp_path / "own.pem").write_text(own.chain + own.key)
+        tls.load_cert_chain(tmp_path / "own.pem")
+
+    serve_with(old)
+    ca.write_text(old.chain)
+    with HTTPServer(("127.0.0.1", 0), Answering) as server:
+        server.socket = tls.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        client = Https(f"https://127.0.0.1:{server.server_port}", "t", ca, 60)
+        assert client.call(ANY, {}) == "here"
+        ca.write_text("")  # It is being saved in place.
+        assert client.call(ANY, {}) == "here"
+        ca.write_text(new.chain)
+        with pytest.raises(ssl.SSLCertVerificationError):
+            client.call(ANY, {})
+        serve_with(new)
+        assert client.call(ANY, {}) == "here"
+        server.shutdown()
 
 
 @pytest.mark.usefixtures("loaders")

@@ -64,6 +64,12 @@ def test_a_request_with_no_answer_yet_is_sent_to_the_other_gateway(script, read,
     assert (read(script.urls), script.ids) == ("1", [None, None])
 
 
+def test_a_stream_whose_key_was_not_bound_after_its_200_goes_to_the_other_gateway(script, read):
+    unbound = b"event: error\ndata: %b\n\n" % error("store_unavailable")
+    script.steps = [[b": keep-alive\n", unbound, b""], [event(1), DONE, b""]]
+    assert (read(script.urls), script.ids) == ("1", [None, None])
+
+
 def test_a_stream_that_has_only_its_200_goes_round_the_gateways(script, read):
     script.steps = [[b": keep-alive\n"], 503, 429, [event(1), DONE, b""]]
     assert read(script.urls) == "1"

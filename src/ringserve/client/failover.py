@@ -51,10 +51,10 @@ _END = re.compile(
     re.MULTILINE,
 )
 _PASSING = re.compile(
-    rb'(id: .*\n)?event: error\ndata: .*"(gateway_stopping|stream_resumed)".*\n\n'
+    rb'(id: .*\n)?event: error\ndata: .*"(gateway_stopping|stream_resumed|store_unavailable)".*\n\n'
 )
 """Errors after which a stream can go on. It may be taken over by a try that was given up, when a
-gateway wakes from a pause and finds that waiting."""
+gateway wakes from a pause and finds that waiting. A key may be bound only after an early 200."""
 
 
 @asynccontextmanager

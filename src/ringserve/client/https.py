@@ -6,7 +6,7 @@ import secrets
 import ssl
 import time
 from collections.abc import Callable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import cached_property
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
@@ -95,7 +95,8 @@ class Https:
         self._answered = 0
         """Which of them answered last. Calls in several threads share nothing else."""
         self._token = token.strip()
-        self._tls = ssl.create_default_context(cafile=ca)
+        self._ca = ca and Path(ca).absolute()
+        self._tls = ssl.create_default_context(cafile=self._ca)
         self._patience_s = patience_s
 
     def call(self, operation: Operation, fields: dict[str, Any]) -> Any:
@@ -145,8 +146,15 @@ class Https:
         timeout = HOLD_S + 5
         connection = HTTPConnection(url.netloc, timeout=timeout)
         if url.scheme == "https":
-            connection = HTTPSConnection(url.netloc, timeout=timeout, context=self._tls)
+            connection = HTTPSConnection(url.netloc, timeout=timeout, context=self._trust())
         with closing(connection):
             connection.request(verb, url.path.rstrip("/") + target, body, headers)
             response = connection.getresponse()
             return response.status, response.read()
+
+    def _trust(self) -> ssl.SSLContext:
+        """`ca` may have changed. While it cannot be read, what it last held is trusted."""
+        if self._ca:
+            with suppress(OSError):
+                self._tls = ssl.create_default_context(cafile=self._ca)
+        return self._tls
