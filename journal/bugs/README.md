@@ -454,6 +454,7 @@ and not all of those have an entry.
 - [After a fast clock is corrected, no begun stream can be resumed](resends/corrected-clock-refuses-every-resume.md)
 - [A stream with a copy was decoded again](resends/copy-dropped-while-the-link-was-full.md)
 - [A resumed stream was refused after waiting for a minute](resends/resumed-stream-refused-after-its-wait.md)
+- [A lowered `sessions` made a begun stream's resume a 400](resends/lowered-sessions-refuse-a-resume.md)
 
 ## The gateway
 
@@ -915,6 +916,8 @@ and not all of those have an entry.
 - [Streams died on a gateway that had lost the cluster, beside a sound one](clients/stream-stays-on-a-cut-off-gateway.md)
 - [`batch` locked itself up at about 4,000 requests, and blamed a healthy gateway](clients/thousands-of-requests-starve-the-transport.md)
 - [A cut within a write looked whole behind a proxy that hides cuts](clients/cut-within-a-write.md)
+- [A keyed stream that had waited 40 s ended for good with `store_unavailable`](clients/keyed-stream-ends-after-its-200.md)
+- [A `Control` kept the authority that it was made with](clients/control-reads-ca-once.md)
 
 ## Security
 

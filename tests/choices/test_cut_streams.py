@@ -56,3 +56,14 @@ def test_a_busy_ring_takes_a_cut_stream_back_for_a_stated_time(ring, monkeypatch
     assert ring.post(body | {"seed": 5}).error.code == "overloaded"
     ring.run_dry()
     assert rest.has_ended == (after_s < HOLD_S)
+
+
+@pytest.mark.parametrize("after_s", [0, HOLD_S + 2])
+def test_a_begun_stream_is_resumed_though_its_choices_now_exceed_its_tenant_s_limit(ring, after_s):
+    event_id = cut_stream(ring, body := BODY | {"n": 3}, sessions=3)
+    ring.run(after_s)
+    assert ring.post(body, sessions=2).error.status == 400
+    rest = ring.post(body, event_id, sessions=2)
+    assert ring.post(BODY, sessions=2).error.code == "overloaded"
+    ring.run_dry()
+    assert rest.has_ended and not rest.error

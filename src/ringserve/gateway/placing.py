@@ -321,7 +321,7 @@ class Placer:
             request.progress_at = now
             work = ask, generation.tokenizer, generation.context_tokens, request.id
             check_size(ask, generation.context_tokens)
-            request.check_choices(generation)
+            request.check_choices(generation, has_begun=is_true_resume(self._rings, request))
             size = ask.size + MESSAGE_SIZE * len(ask.messages or ask.extras.more_prompts)
             if size <= min(INLINE_SIZE, self._inline_left) and not ask.has_grammar:
                 self._inline_left -= size

@@ -267,10 +267,14 @@ class Request:
         rest = self.nonce, self.input_hash, load_id, self.born or 0, self.cached
         return CompletionId(endpoint, load.generation, *rest)
 
-    def check_choices(self, generation: Generation) -> None:
-        """Each choice is a session, and no ring would ever admit more than its limit at once."""
+    def check_choices(self, generation: Generation, *, has_begun: bool) -> None:
+        """Each choice is a session, and no ring would ever admit more than its limit at once.
+
+        A stream that has begun outlasts a change of its tenant's limit.
+        """
         extras, most = self.arrival.ask.extras, generation.limits.sessions
-        most = min(most, self.grant.share.sessions or most)
+        if not has_begun:
+            most = min(most, self.grant.share.sessions or most)
         if extras.choices > most:
             problem = f"asks for {extras.choices} choices, and a ring runs {most} of yours at once"
             raise invalid("n" if extras.n > 1 else "prompt", problem)

@@ -183,7 +183,9 @@ class Admission:
         tenant, tenants = session.tenant, self._work.tenants
         choices = session.request.choices
         held = self._work.allowance.held(tenant.name, with_flex=False) + session.request.elsewhere
-        more = Holdings(session.seats - 1, choices.extra_rows if choices else 0)
+        # Only a stream that began under a higher limit has more seats than its tenant may hold.
+        seats = min(session.seats, tenant.share.sessions or session.seats)
+        more = Holdings(seats - 1, choices.extra_rows if choices else 0)
         if tenant.share.is_reached_by(held + more):
             return False
         free = limits.sessions - tenants.sessions - (session.seats - 1)
