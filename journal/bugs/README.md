@@ -168,6 +168,10 @@ and not all of those have an entry.
 ## The store and its leader
 
 - [Accepting a clock's gap later looked like a restored backup](store/accepted-clock-gap-faked-a-restore.md)
+- [`recover` could go on from less than the log that it had shown, and erase that log](store/recover-goes-on-from-less-than-it-offered.md)
+- [A recovery that another loader finished had no halt, no gap and no doubt about keys](store/cut-recovery-goes-on-in-silence.md)
+- [After a blackout, one damaged member kept etcd down for good](store/damaged-member-keeps-etcd-down.md)
+- [A bad sector in a cache, or in the log's first page, was never mended](store/bad-sector-is-never-mended.md)
 - [A node that was away during `recover` stopped the loader when it returned](store/recovery-kept-the-era.md)
 - [A backup halted again after its recovery](store/recovered-backup-halts-again.md)
 - [Two loaders on a database's first image took turns for ever](store/two-loaders-on-a-first-disk-take-turns.md)

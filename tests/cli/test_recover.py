@@ -3,11 +3,15 @@
 import json
 import shutil
 import sys
+from contextlib import closing
 
+import psycopg
 import pytest
 
 from ringserve.loader.journal import head_memo
 from ringserve.log import holder
+from ringserve.log.copy import Copy
+from ringserve.log.restore import take_backup
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive
@@ -16,6 +20,7 @@ from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
 from tests.cli.clients import ask, placed
 from tests.cli.losses import halt
+from tests.postgres import postgres  # noqa: F401
 
 EAST = ring("east", "h1", 12)
 NO_SOCKETS = shutil.ignore_patterns("*.sock")
@@ -235,8 +240,12 @@ import ringserve.__main__
 """
 
 
-def test_a_loader_that_dies_as_it_gives_up_the_lost_copies_still_halts(cluster):
-    """No node's mark is left, so only the log itself can show that commits were given up."""
+@pytest.mark.parametrize("has_the_backup", [True, False])
+def test_a_loader_that_dies_as_it_gives_up_the_lost_copies_still_halts(cluster, has_the_backup):
+    """No node's mark is left, so only the log itself can show that commits were given up.
+
+    A successor on another machine has the log, but not the backup's file.
+    """
     cluster.up(cluster.plan(ring("east", "h1 h2", 12)))
     wait_for(lambda: "the loader" not in cluster.json("status")["holders"], "three holders")
     backup, loader = cluster.backup(), cluster.node("loader")
@@ -253,6 +262,30 @@ def test_a_loader_that_dies_as_it_gives_up_the_lost_copies_still_halts(cluster):
     wait_for(lambda: not alive(loader.process), "the loader to die")
     command.kill()
     loader.argv = argv
+    if not has_the_backup:
+        (loader.state_dir / "backup.json").unlink()
     cluster.restart("loader")
     cluster.recover()
     wait_for(lambda: {"keys_awaited", "usage_gap"} <= {*cluster.problems()}, "the doubts")
+
+
+def test_a_backup_on_the_other_loader_is_not_resumed_by_forgetting_the_holders(cluster, postgres):  # noqa: F811
+    cluster.up(cluster.plan(ring("east", "h1 h2", 12)), "--store", url := postgres.database())
+    wait_for(lambda: "the loader" not in cluster.json("status")["holders"], "three holders")
+    backup = cluster.backup()
+    cluster.kill("loader")
+    with psycopg.connect(url) as database:
+        database.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public")
+    with closing(Copy(url, Cluster(cluster.folder).id)) as copy:
+        take_backup(backup, copy)  # As another loader does.
+    nodes = {"gw1": "gateway", "h1": "agent", "h2": "agent"}
+    for name in nodes:
+        cluster.wipe(name)
+    head_memo.path_of(Cluster(cluster.folder).id).unlink()
+    for name in "loader", *nodes:
+        cluster.restart(name)
+    wait_for(lambda: "awaiting_copies" in cluster.problems() and cluster.all_joined(), "the nodes")
+    for name, role in nodes.items():
+        cluster.run("forget", role, name, check=False)
+    wait_for(lambda: "awaiting_copies" not in cluster.problems(), "the start")
+    assert "halted" in cluster.problems()

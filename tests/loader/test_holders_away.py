@@ -221,6 +221,19 @@ def test_a_recover_that_is_sent_again_gives_up_no_holder_that_was_present_at_fir
     assert world.ask(request) == op.Done() and world.core.sure
 
 
+@pytest.mark.parametrize("start_empty", [False, True])
+def test_recover_refuses_once_the_log_that_it_offered_is_out_of_reach(start_empty):
+    world, _ = loaded()
+    restart_with_no_log(world)
+    world.core.fleet.latest_log = 1, 5, 90
+    offer = world.ask(op.GetOffer())
+    request = op.Recover(offer.version, start_empty=start_empty, log=offer.log)
+    world.core.fleet.latest_log = 1, 5, 89
+    assert "gone out of reach" in why(world.ask(request)) and not world.has_log
+    world.core.fleet.latest_log = 1, 5, 91
+    assert world.ask(request) == op.Done()
+
+
 def test_a_recovery_ends_the_halt_before_any_node_has_a_copy_and_commands_only_after_that():
     world, _ = loaded()
     world.lose_journal()

@@ -18,12 +18,11 @@ import pytest
 
 from ringserve.idempotency.rules import Batch, Key
 from ringserve.idempotency.table import FILE_NAME, KeyTable
-from ringserve.log import second_look
 from ringserve.log.copy import Copy
 from ringserve.log.disk import Extent
 from ringserve.log.errors import DamagedError, StoreError
 from ringserve.log.records import STREAMS, Record
-from ringserve.system import sql_sums
+from ringserve.system import bad_sectors, sql_sums
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql_cache import CacheFile
 from ringserve.system.sql_sums import sums_of
@@ -156,12 +155,13 @@ def test_a_copy_is_not_blamed_for_another_s_damage(tmp_path):
     assert backup.damage and not own.damage
 
 
-def test_a_failed_read_is_damage_only_if_it_lasts(tmp_path, monkeypatch):
-    """SQLite reports EIO as it does a malformed page."""
+@pytest.mark.parametrize("code", ["SQLITE_CORRUPT", "SQLITE_IOERR_READ", "SQLITE_IOERR_CORRUPTFS"])
+def test_a_failed_read_is_damage_only_if_it_lasts(tmp_path, monkeypatch, code):
+    """SQLite reports EIO as it does a malformed page, unless that is the first."""
 
     def read_fails():
         error = sqlite3.DatabaseError("database disk image is malformed")
-        error.sqlite_errorname = "SQLITE_CORRUPT"
+        error.sqlite_errorname = code
         with pytest.raises(StoreError) as raised, copy.transaction():
             raise error
         return isinstance(raised.value, DamagedError), bool(copy.damage)
@@ -170,8 +170,23 @@ def test_a_failed_read_is_damage_only_if_it_lasts(tmp_path, monkeypatch):
     with closing(Copy(folder, CLUSTER_ID)) as copy:
         assert read_fails() == (False, False) and copy.outline().last
         monkeypatch.setattr(Path, "open", Mock(side_effect=OSError(errno.EIO, "a bad sector")))
-        monkeypatch.setattr(second_look, "clock", Mock(now=iter([0, 59, 60]).__next__))
+        monkeypatch.setattr(bad_sectors, "clock", Mock(now=iter([0, 59, 60]).__next__))
         assert [read_fails() for _ in range(3)] == [(False, False)] * 2 + [(True, True)]
+
+
+def test_so_is_a_failed_read_of_a_cache(tmp_path, monkeypatch):
+    def is_damage(now):
+        monkeypatch.setattr(bad_sectors, "clock", Mock(now=lambda: now))
+        with pytest.raises(StoreError) as raised, file.transaction():
+            file.execute("SELECT * FROM t")
+        return isinstance(raised.value, DamagedError)
+
+    with closing(CacheFile(tmp_path, "c")) as file:
+        with file.transaction():
+            file.execute("CREATE TABLE t (n)")
+        file.close()
+        monkeypatch.setattr(sql_sums, "pread", Mock(side_effect=OSError(errno.EIO, "a bad sector")))
+        assert list(map(is_damage, [0, 500, 504, 505])) == [False, False, False, True]
 
 
 def key_records(count):

@@ -12,7 +12,7 @@ from ringserve.log.copy import Copy
 from ringserve.log.errors import StoreError
 from ringserve.log.records import PAGE_BYTES
 from ringserve.log.restore import BACKUP, take_backup
-from tests.log.network import Network, end, held_by, lead, payloads, play, until
+from tests.log.network import Network, end, held_by, lead, payloads, play, scene, until
 from tests.log.stores import CLUSTER_ID
 from tests.postgres import postgres  # noqa: F401
 
@@ -113,5 +113,68 @@ def test_a_backup_s_damaged_record_leaves_the_database_s_log_as_it_is(tmp_path, 
             with pytest.raises(StoreError, match="cannot be restored"):
                 take_backup(net.disk, own)
             assert not own.damage and own.last_record() == before
+
+    uvloop.run(play(test, Network(tmp_path, postgres.database())))
+
+
+async def awaiting_all_but_c(net):
+    net.start("a", "b", "c")
+    async with net.leader() as (store, writer):
+        await held_by(store, writer, "a", "b", "c")
+        await net.kill("a", wipe=True)
+        await writer.append("journal", b"confirmed")
+    await net.kill("b", wipe=True)
+    shutil.rmtree(net.disk)
+    net.disk.mkdir()
+
+
+@scene
+async def test_consent_to_go_on_from_a_log_lapses_when_that_goes_out_of_reach(net):
+    await awaiting_all_but_c(net)
+    async with net.loader() as store:
+        starting = asyncio.create_task(lead(store))
+        await until(lambda: not store.latest().is_own)
+        store.drop_links()
+        store.give_up()
+        await net.kill("c")
+        await until(lambda: store.latest().is_own or starting.done())
+        await asyncio.wait([starting], timeout=1)
+        assert not starting.done()
+        net.start("c")
+        await until(lambda: not store.latest().is_own)
+        store.give_up()
+        assert (await starting).lost and await payloads(store) == [b"confirmed"]
+
+
+@scene
+async def test_consent_ends_with_the_turn_that_it_was_given_for(net):
+    await awaiting_all_but_c(net)
+    async with net.loader() as store:
+        starting = asyncio.create_task(lead(store))
+        await until(lambda: not store.latest().is_own)
+        store.give_up()
+        await store.resign()
+        with pytest.raises(StoreError):
+            await starting
+        starting = asyncio.create_task(lead(store))
+        await until(lambda: not store.latest().is_own or starting.done())
+        await asyncio.wait([starting], timeout=1)
+        assert not starting.done()
+        await end(starting)
+
+
+def test_so_does_a_forget_where_another_loader_may_lead_next(tmp_path, postgres):  # noqa: F811
+    async def test(net):
+        net.disk.mkdir()
+        net.start("a", "b", "c")
+        async with net.leader() as (store, writer):
+            await held_by(store, writer, "a", "b", "c")
+        await net.kill("a", "b", "c")
+        async with net.loader() as store:
+            store.forget("agent a")
+            await store.resign()
+            starting = asyncio.create_task(lead(store))
+            assert await until(store.awaited) == ("agent a", "agent b", "agent c")
+            await end(starting)
 
     uvloop.run(play(test, Network(tmp_path, postgres.database())))

@@ -92,7 +92,7 @@ def run(args: argparse.Namespace) -> None:
     plan = given[0] if given else None
     agreed = offer.gateways, offer.agents, bool(given), plan, named[0] or (), offer.absent
     taken_back = () if given or (args.yes and not args.take_back) else offer.lost_changes
-    client.call(Recover(offer.version, *agreed, taken_back, **signed), Done)
+    client.call(Recover(offer.version, *agreed, taken_back, offer.log, **signed), Done)
     notes = tuple(f"Taken back, for you to repeat: {change}." for change in taken_back)
     return _finish(client, args, given, [load.generation for load in offer.loads], notes)
 

@@ -203,6 +203,8 @@ class Fleet:
         self.store_problems: tuple[Problem, ...] = ()
         self.holders: tuple[str, ...] = ()
         self.doubted_holders: set[str] = set()
+        self.latest_log: tuple[int, ...] = ()
+        """The rank of the latest log in reach, while copies are awaited."""
         self.awaited_copies: tuple[str, ...] = ()
         """The shell copies these four from the store before each tick."""
 

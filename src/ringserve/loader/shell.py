@@ -32,6 +32,7 @@ from ringserve.log.election import REST_S, STUCK_TURN_S
 from ringserve.log.errors import DeposedError, StoreError
 from ringserve.log.etcd.peers import Peer, goes_first
 from ringserve.log.holders import LOADER
+from ringserve.log.records import is_by_consent
 from ringserve.log.restore import BACKUP
 from ringserve.log.store import Store
 from ringserve.log.writer import Writer
@@ -117,7 +118,6 @@ class Leadership:
         self, core: Loader, store: Store, saver: ToLog | BesideLog, keys: KeyService | None
     ) -> None:
         self.core = core
-        self.has_given_up = False
         self.outage: Outage | None = None
         """Set if it has no store at all. It then answers only `status` and `unload`."""
         self.answers: Answers | None = None
@@ -196,6 +196,7 @@ class Leadership:
                 others = (each for each in fleet.store_problems if each.kind != "awaiting_copies")
                 fleet.store_problems = *others, Problem("store_down", text)
             fleet.awaited_copies, fleet.doubted_holders = store.awaited(), store.doubted()
+            fleet.latest_log = () if self.core.has_log else store.latest().rank
             self.core.tick(clock.now())
             self._obey()
             rest_s = min(REST_FACTOR * (time.thread_time() - began), MAX_REST_S)
@@ -253,7 +254,6 @@ class Leadership:
                 case Destroyed(role, name):
                     self._store.forget(f"{role} {name}")
                 case GiveUp():
-                    self.has_given_up = True
                     self._store.give_up()
 
 
@@ -283,7 +283,6 @@ class LoaderNode:
         """When this loader got its turn, until the store has started or failed to."""
         store.read_unloads = self._read_unloads
         self._courier = Courier(identity, identity.cluster.folder)  # It only ever supplies.
-        self._has_given_up = False
         self._excuse = "is waiting for its store"
 
     async def run(self, listener: socket.socket, stop: asyncio.Event) -> None:
@@ -384,11 +383,12 @@ class LoaderNode:
                 self._store.is_down = False
                 await replay.advance()
                 # The term that gave up the lost copies may have ended before it could halt.
-                writer.lost |= writer.outline.gave_up_after(replay.index)
+                eras = writer.outline.eras_after(replay.index)
+                writer.lost |= bool(eras)
                 await self._upgrade.convert(writer, self._explain)
                 writer.needs_node = True
                 await replay.advance()
-                await self._lead(writer, replay, asking)
+                await self._lead(writer, replay, asking, any(map(is_by_consent, eras)))
             except (StoreError, FileGoneError, OSError) as error:
                 self._note_failure(error)
             finally:
@@ -517,21 +517,21 @@ class LoaderNode:
         try:
             await leadership.run()
         finally:
-            self._has_given_up |= leadership.has_given_up
             self._become(None)
 
-    async def _lead(self, writer: Writer, replay: Replay, asking: Awaitable[list[Peer]]) -> None:
+    async def _lead(
+        self, writer: Writer, replay: Replay, asking: Awaitable[list[Peer]], is_recovery: bool
+    ) -> None:
         folder = self._state_dir
         pending = await self._read_pending()
-        is_backup = await self._files.call((folder / BACKUP).exists)
+        is_backup = writer.is_of_backup or await self._files.call((folder / BACKUP).exists)
         is_empty = not replay.state.sequence
         core = self._new_core(replay, writer.inherited)
         memo = head_memo.read(self._identity.cluster.id)
         core.marks.recall(memo, writer.cold_at, lost_copies=writer.lost, shared=self._is_shared)
         is_sole_backup = is_backup and self._store.holders() == (LOADER,)
-        if is_sole_backup or (writer.lost and (self._has_given_up or is_backup or is_empty)):
+        if is_sole_backup or (writer.lost and (is_recovery or is_backup or is_empty)):
             core.halt(f"most copies of its log were lost{', and it has a backup' * is_backup}")
-        self._has_given_up = False
         core.repeat(pending)
         core.awaits_loaders = True
         keys = KeyService(self._keys, writer, lambda: core.key_facts(clock.now()), core.mark_at)

@@ -46,6 +46,8 @@ UNFINISHED = "SELECT 1 FROM pg_class WHERE NOT relhasindex AND oid = to_regclass
 """A dump's indexes are made last, so its restore is still under way."""
 PAGE_ROWS = 1024
 TRIM_ROWS = 64
+UNREAD = "SQLITE_CORRUPT", "SQLITE_IOERR_READ", "SQLITE_IOERR_CORRUPTFS"
+"""SQLite's codes for a read that failed."""
 MISSHAPEN = "SQLITE_ERROR", "SQLITE_CONSTRAINT", "SQLITE_MISMATCH", "SQLITE_TOOBIG"
 """No statement here fails like this on a sound file."""
 KEPT_ASIDE = 4
@@ -120,7 +122,7 @@ class Copy:
             raise StoreError(f"{self._where}: {error.strerror}") from error
 
     def _is_damage(self, error: Exception) -> bool:
-        if code_of(error.__cause__) == "SQLITE_CORRUPT":
+        if code_of(error.__cause__) in UNREAD:
             with suppress(OSError):
                 return bool(paths := self._paths()) and self._second_look.confirms(paths)
             return False

@@ -53,7 +53,6 @@ class LoneStore(Store):
         self._links: dict[str, Link] = {}
         self._own_requests: asyncio.Queue[Request] = asyncio.Queue()
         self._start: Start | None = None
-        self._gives_up = False
         self._preview: Preview | None = None
         self._lead: Lead | None = None
         self._writer: Writer | None = None
@@ -87,7 +86,8 @@ class LoneStore(Store):
     def give_up(self) -> None:
         if self._lead and not self._writer:
             self._lead, self._start = None, self._new_start()
-        self._gives_up = bool(self._start)
+        if self._start:
+            self._start.gives_up = True
 
     def enrol(self, nodes: Collection[str]) -> None:
         self._peers.enrolled = frozenset(nodes)
@@ -101,6 +101,8 @@ class LoneStore(Store):
         return self._start.awaited if self._start else ()
 
     def latest(self) -> Latest:
+        if self._lead:
+            return Latest(self._lead.outline.rank)
         return self._start.latest if self._start else Latest()
 
     async def read_latest(self) -> list[Record]:
@@ -109,7 +111,7 @@ class LoneStore(Store):
         self._preview = preview = Preview(self._peers, self._start.source)
         try:
             while not preview.is_done:
-                if preview.failure or self._gives_up or not self._start:
+                if preview.failure or not self._start or self._start.gives_up:
                     raise StoreError(preview.failure or "the start has gone on")
                 await asyncio.sleep(TICK_S)
         finally:
@@ -231,13 +233,12 @@ class LoneStore(Store):
                 peers.answered(peer, said, now)
                 if self._lead:
                     self._lead.answered(peer, said)
-            if self._preview and self._start and self._start.awaited and not self._gives_up:
+            if self._preview and self._start and self._start.awaited and not self._start.gives_up:
                 self._preview.step(now)
             # A start looks at every node, so the many that have no copy wait for the next tick.
-            if self._start and (not peer or peer.name == LOADER or peer.extent.last):
-                self._start.gives_up = self._gives_up
-                if started := self._start.step(now):
-                    self._start, self._lead = None, Lead(peers, started, now)
+            is_news = not peer or peer.name == LOADER or peer.extent.last
+            if self._start and is_news and (started := self._start.step(now)):
+                self._start, self._lead = None, Lead(peers, started, now)
             if lead := self._lead:
                 if reviews:
                     lead.review(now)
@@ -260,7 +261,7 @@ class LoneStore(Store):
                 return
             self._writer = writer = Writer(lead.outline, self._prove)
             writer.lost, writer.wake, lead.take = lead.is_lost, self._wake, writer.take
-            self._gives_up, reviews = False, True
+            reviews = True
             if not self._started.done():
                 self._started.set_result(writer)
         writer.saved(lead.saved)

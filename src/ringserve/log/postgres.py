@@ -16,7 +16,7 @@ from ringserve.log.election import POLL_S, TAKEOVER_S, Lead
 from ringserve.log.errors import DeposedError, StoreError
 from ringserve.log.etcd.peers import Summary
 from ringserve.log.lone import LoneStore
-from ringserve.log.restore import take_backup
+from ringserve.log.restore import restored_terms, take_backup
 from ringserve.log.writer import Writer
 from ringserve.protocol.handshake import Hello, Identity
 from ringserve.protocol.link import Link
@@ -74,7 +74,11 @@ class PostgresStore(LoneStore):
 
     async def start(self) -> Writer:
         self._beating = asyncio.create_task(self._beat())
-        return await until_one_ends(super().start(), self._yield_to_a_leader())
+        writer = await until_one_ends(super().start(), self._yield_to_a_leader())
+        if writer.lost:
+            terms = await self.reader.call(partial(restored_terms, self.reader.copy))
+            writer.is_of_backup = writer.outline.at(writer.inherited).term in terms
+        return writer
 
     async def _yield_to_a_leader(self) -> NoReturn:
         """A turn that was won on a former primary would keep its nodes from the leader for ever."""
@@ -89,6 +93,7 @@ class PostgresStore(LoneStore):
 
     async def resign(self) -> None:
         await super().resign()
+        self._peers.forgotten.clear()  # Another leader may give those names copies again.
         if self._beating:
             self._beating.cancel()
         turn, self._turn = self._turn, 0

@@ -125,10 +125,10 @@ class Outline:
         """Whether a confirmed record is missing that no operator has declared lost."""
         return position.era >= self.own[-1].era and not self.has(position)
 
-    def gave_up_after(self, index: int) -> bool:
-        """Whether a later term began with a new era, as one does that starts without its copies."""
-        pairs = pairwise(self.own)
-        return any(r.index > index and r.term > old.term and r.era > old.era for old, r in pairs)
+    def eras_after(self, index: int) -> list[int]:
+        """Those with which later terms began, as one does that starts without its copies."""
+        began = (r for old, r in pairwise(self.own) if r.term > old.term and r.era > old.era)
+        return [record.era for record in began if record.index > index]
 
     def is_chained(self) -> bool:
         return all(before.index == record.lasts[0] for before, record in pairwise(self.own))
@@ -167,6 +167,15 @@ def omitted(
 
 def next_term(highest: int, chance: Random) -> int:
     return (highest // TERM_STEP + 1) * TERM_STEP + chance.randrange(TERM_STEP)
+
+
+def next_era(least: int, *, by_consent: bool) -> int:
+    """It is odd if `recover` begins it, so that every loader which finds it knows to halt."""
+    return least + (least + by_consent) % 2
+
+
+def is_by_consent(era: int) -> bool:
+    return era % 2 == 1
 
 
 def capped(last: int, ours: Indexes, theirs: Indexes) -> Indexes:

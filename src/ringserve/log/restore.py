@@ -11,6 +11,8 @@ from ringserve.log.records import Row
 
 BACKUP = "backup.json"
 """A backup has this file. It goes once that copy of the log has caught up, or was halted."""
+RESTORED = "log_restored"
+"""The table of restored backups' last terms. It tells the loaders that lack that file."""
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +34,13 @@ def take_backup(folder: Path, own: Copy) -> None:
             ) from error
 
 
+def restored_terms(own: Copy) -> set[int]:
+    with own.transaction():
+        has_any = own.database.has_table(RESTORED)
+        rows = own.database.execute(f"SELECT term FROM {RESTORED}") if has_any else []
+    return {term for (term,) in rows}
+
+
 def _take_if_later(backup: Copy, own: Copy) -> None:
     theirs, ours = backup.outline(), own.outline()
     if theirs.rank <= ours.rank:
@@ -45,6 +54,8 @@ def _take_if_later(backup: Copy, own: Copy) -> None:
             while rows := _page(backup, after, extent.last):
                 own.write(extent, after, rows)
                 after = rows[-1].index
+            own.database.execute(f"CREATE TABLE IF NOT EXISTS {RESTORED} (term BIGINT)")
+            own.database.execute(f"INSERT INTO {RESTORED} VALUES (?)", (theirs.own[-1].term,))
     log.warning("the store now has the log of the backup in %s", backup.database.path)
 
 

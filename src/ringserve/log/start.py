@@ -14,7 +14,7 @@ from ringserve.log.disk import Extent, Fetch
 from ringserve.log.errors import StoreError
 from ringserve.log.holders import LOADER, Holders
 from ringserve.log.peers import Peer, Peers
-from ringserve.log.records import Latest, Outline, Record, capped, next_term
+from ringserve.log.records import Latest, Outline, Record, capped, next_era, next_term
 from ringserve.log.seals import BrokenSealError
 
 ASK_AGAIN_S = 1.0
@@ -43,6 +43,7 @@ class Start:
         self._last = Record()
         """Where the own copy and the latest log part."""
         self.gives_up = False
+        """An operator's consent. It holds for this start, and for `latest` or a later log."""
         self.awaited: tuple[str, ...] = ()
         """The nodes to start or to forget. With no log in reach, it names the loader's disk."""
         self.witnesses: tuple[str, ...] = ()
@@ -76,6 +77,7 @@ class Start:
         copies = [peer for peer in heard.values() if peer.extent.is_whole]
         source = max(copies, key=lambda peer: (_outline(peer).rank, peer is own), default=None)
         best = _outline(source) if source else Outline()
+        self.gives_up &= best.rank >= self.latest.rank
         holders = Holders.of(best.own[-1])
         witnesses = {name for name, peer in peers.items() if best.lacks(peer.extent.witness)}
         if holders.named == {LOADER}:  # It needs no node, so it could start before any has dialled.
@@ -101,7 +103,8 @@ class Start:
         new_era = 0
         if self.gives_up or witnesses or self._unheard(holders, bound):
             eras = (peer.extent.witness.era for peer in peers.values())
-            new_era = max(int(self._unix_time), 1 + max(best.own[-1].era, *eras))
+            least = max(int(self._unix_time), 1 + max(best.own[-1].era, *eras))
+            new_era = next_era(least, by_consent=self.gives_up)
         peers.knew_better = set()
         return Started(self._term, self._last, Outline(best.own[1:], best.last), new_era)
 

@@ -66,7 +66,10 @@ class Store(ABC):
 
     @abstractmethod
     def give_up(self) -> None:
-        """Let `start` go on in a new era from the latest log in reach, even an empty one."""
+        """Let this turn's `start` go on in a new era from `latest`, even an empty log.
+
+        It may take a later log, but never an earlier one. If that log goes out of reach, it waits.
+        """
 
     @abstractmethod
     def latest(self) -> Latest:

@@ -326,6 +326,8 @@ class Offer(Struct, frozen=True, tag=True):
     """Generations of which a node in contact holds a live ring that the journal lacks."""
     lost_changes: tuple[str, ...] = ()
     """Later changes to `loads` that nodes in contact remember, and a recovery would take back."""
+    log: tuple[int, ...] = ()
+    """The rank of the log that has `loads`, while the loader awaits other copies."""
 
 
 class Prefetch(Struct, frozen=True, tag=True):
@@ -352,6 +354,8 @@ class Recover(Change, frozen=True):
     """As in the offer. No other node's copy is given up for being out of contact."""
     taken_back: tuple[str, ...] = ()
     """The offer's `lost_changes` that the operator has agreed to. Any other stops the recovery."""
+    log: tuple[int, ...] = ()
+    """As in the offer. No recovery goes on from an earlier log."""
 
 
 class Backup(Struct, frozen=True, tag=True):

@@ -5,6 +5,7 @@ SQLite reads such a file, but its writes count as damage. So the log, which ever
 has no such checksums.
 """
 
+import errno
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
@@ -12,9 +13,12 @@ from typing import Any
 import apsw
 
 from ringserve.system import sql_sums
+from ringserve.system.bad_sectors import FailedReads
 from ringserve.system.errors import DamagedError, StoreError
 from ringserve.system.sql import MAX_IDLE_WAL_BYTES, Database
 
+UNREADABLE_S = 5.0
+"""This is less than for the log, since a needless rebuild loses nothing."""
 SETUP = f"""
     PRAGMA page_size = {sql_sums.PAGE_BYTES};
     PRAGMA journal_mode = PERSIST;
@@ -32,6 +36,7 @@ class CacheFile(Database):
         self._is_lazy = is_lazy
         self._was_open = False
         self._errors = apsw.Error, OSError
+        self._failed = FailedReads(UNREADABLE_S)
 
     def execute(self, sql: str, parameters: Sequence[Any] = ()) -> list[tuple[Any, ...]]:
         with self._waiting():
@@ -54,6 +59,7 @@ class CacheFile(Database):
         """The next transaction makes an empty file."""
         self.begin_again()
         self._was_open = False
+        self._failed.passed()
         try:
             for path in self._paths():
                 path.unlink(missing_ok=True)
@@ -74,6 +80,8 @@ class CacheFile(Database):
             super()._commit()
 
     def _is_damage(self, error: BaseException) -> bool:
+        if isinstance(error, OSError) and error.errno == errno.EIO:
+            return self._failed.have_lasted()
         return isinstance(error, apsw.CorruptError | apsw.NotADBError)
 
     def _open_file(self, path: Path) -> Any:

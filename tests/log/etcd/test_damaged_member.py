@@ -1,16 +1,18 @@
 """One member's database has a flipped bit, which etcd does not notice."""
 
+import signal
 from contextlib import closing
 
 import msgspec
 import pytest
 
 from ringserve.log.errors import StoreError
-from ringserve.log.etcd import tail
+from ringserve.log.etcd import tail, wal
 from ringserve.log.etcd.requests import Etcd
 from ringserve.log.etcd.store import create
 from ringserve.log.records import Record
 from ringserve.proof.local import wait_for
+from tests.log.etcd.members import ALL
 from tests.log.stores import CLUSTER_ID
 
 pytestmark = pytest.mark.slow
@@ -54,3 +56,16 @@ def test_a_damaged_record_is_read_from_another_member(members):
         with pytest.raises(StoreError, match="damaged"):
             etcd.records_after(0)
         assert etcd.records_after(0) == [RECORD]
+
+
+def test_after_a_blackout_two_sound_members_start_without_a_later_one_that_cannot_run(members):
+    members.commit(3)
+    leader = members.leader()
+    members.signal(signal.SIGSTOP, *(each for each in ALL if each != leader))
+    assert not members.ask([leader], "kv/put", key=b"never confirmed")
+    members.kill(*ALL)
+    last = max(ALL, key=lambda each: wal.read(members.disk(each) / "data").last_entry)
+    with (members.disk(last) / "data/member/snap/db").open("r+b") as file:
+        file.write(bytes(8192))
+    members.start(*ALL)
+    members.assert_whole()

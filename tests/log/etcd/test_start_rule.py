@@ -3,6 +3,7 @@
 import pytest
 
 from ringserve.log.etcd.start_rule import (
+    MOST_FAILURES,
     STUCK_S,
     ColdStart,
     Disk,
@@ -66,3 +67,14 @@ def test_a_warm_start_keeps_only_a_working_folder_of_the_listed_member():
     assert not keeps_folder(Disk(5), [5], has_failed=True)
     assert not keeps_folder(Disk(4), [5], has_failed=False)
     assert not keeps_folder(EMPTY, [], has_failed=False)
+
+
+def test_the_latest_log_is_passed_over_only_if_its_etcd_alone_keeps_failing():
+    def firsts(b=None, **failures):
+        disks = {"a": Disk(1, (3, 10), 7), "b": b or Disk(2, (3, 9), 3), "c": Disk(3, (3, 8), 3)}
+        sweep = {h: Stopped(Permit(h, 1), d, failures=failures.get(h, 0)) for h, d in disks.items()}
+        return {choose(sweep, sweep, attempt) for attempt in range(6)}
+
+    assert firsts(a=MOST_FAILURES) == {ColdStart("b", "c", 8)}
+    for as_ever in firsts(a=MOST_FAILURES - 1), firsts(a=9, c=1), firsts(EMPTY, a=9):
+        assert {each.first for each in as_ever} == {"a"}

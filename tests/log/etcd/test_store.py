@@ -12,6 +12,7 @@ import pytest
 from ringserve.log.errors import DeposedError, FullError, StoreError
 from ringserve.log.etcd import store as replicated
 from ringserve.log.etcd import tail
+from ringserve.log.etcd.peers import GREET_S
 from ringserve.log.store import create
 from ringserve.proof.local import HANG_S
 from ringserve.proof.processes import send_signal
@@ -361,3 +362,39 @@ async def test_loaders_notice_that_every_disk_of_etcd_went_back(loaders, monkeyp
     await loaders.all[2].has([b"one"])
     old_disks = list(map(loaders.members.copy_disk, ALL))
     await recovers_from_the_latest_copy(loaders, monkeypatch, old_disks)
+
+
+@scene
+async def test_a_recovery_never_starts_from_less_than_the_log_that_was_offered(
+    loaders, monkeypatch
+):
+    first, second, third = loaders.all
+    await loaders.append(b"one")
+    await second.has([b"one"])
+    for loader in loaders.all:
+        await loader.stop(wipe=loader is not second)
+    loaders.members.kill(*ALL)
+    for member in ALL:
+        loaders.members.put_back(member)
+    loaders.members.start(*ALL)
+    monkeypatch.setattr("ringserve.log.etcd.follower.LAST_WORD_S", 0)
+    third.listener.close()
+    for loader in first, second:
+        loader.start()
+
+    def is_offered():
+        return first.store and first.store.awaited() and not first.store.latest().is_own
+
+    await until(is_offered)
+    second.task.cancel()
+    first.store.give_up()
+    await second.stop()
+    await until(lambda: first.store.latest().is_own or first.writer)
+    await asyncio.sleep(2 * GREET_S)
+    assert not first.writer
+    monkeypatch.setattr("ringserve.log.etcd.follower.LAST_WORD_S", HANG_S)
+    second.start()
+    await until(is_offered)
+    first.store.give_up()
+    await loaders.append(b"two")
+    await second.has([b"one", b"two"])

@@ -186,9 +186,8 @@ def offer(review: Review, request: operator.GetOffer | operator.Recover) -> oper
     version = zlib.crc32(msgpack.encode([(load.generation, load.load_id) for load in kept]))
     later = tuple(load.generation for load in _later(review))
     lost = lost_changes.described(state, (n.known for n in review.fleet.joined() if n.known))
-    return operator.Offer(
-        state.halted, version, kept, named["gateway"], named["agent"], tuple(absent), later, lost
-    )
+    nodes = named["gateway"], named["agent"], tuple(absent)
+    return operator.Offer(state.halted, version, kept, *nodes, later, lost, review.fleet.latest_log)
 
 
 def check(review: Review, request: operator.Recover) -> operator.Offer:
@@ -200,6 +199,11 @@ def check(review: Review, request: operator.Recover) -> operator.Offer:
         raise RingserveError(
             f"the log's copies on {holders} have gone out of reach since `recover` began, and are "
             "not given up; start those nodes, and run it again"
+        )
+    if offered.log and offered.log < request.log:
+        raise RingserveError(
+            "nothing was changed, since the log that was offered has gone out of reach; start the "
+            "machine that has it, and run `recover` again"
         )
     if request.plan:
         _check_plan(review, request.plan, offered)

@@ -10,6 +10,7 @@ from ringserve.log.etcd.requests import Etcd
 from ringserve.log.etcd.tail import Head
 from ringserve.log.reader import Reader
 from ringserve.log.records import ZEROS, Indexes, Latest, Record
+from ringserve.log.start import LAST_WORD_S
 from ringserve.protocol.handshake import Identity
 from ringserve.system.worker import Worker
 
@@ -79,9 +80,9 @@ class Follower:
         return max([own, *(Latest(peer.outline.rank, is_own=False) for peer in others)])
 
     async def take_latest(self) -> None:
-        """Make the own copy the latest among the loaders in reach."""
+        """Make the own copy the latest among the loaders in reach. The rest is then given up."""
         own = await self._reader.outline()
-        async with peers.in_reach(self._identity) as others:
+        async with peers.in_reach(self._identity, LAST_WORD_S) as others:
             latest = max(others, key=lambda peer: peer.outline.rank, default=None)
             if latest and latest.outline.rank > own.rank:
                 if not latest.outline.has((await self.last()).position):

@@ -85,6 +85,7 @@ class Member:
         self._permit = Permit(secrets.token_hex(8), 0)
         self._waiting_since = clock.now()
         self._token = b""
+        self._failures = 0
 
     def watch(self, *, anew: bool = False) -> bool:
         """Replace a random token in the folder, unless a restore has changed it since the last."""
@@ -107,6 +108,7 @@ class Member:
         self._permit = Permit(self._permit.start, self._permit.stops + 1)
         self._waiting_since = clock.now()
         if self._etcd:
+            self._failures = 0 if self._etcd.poll() is None else self._failures + 1
             self._etcd.kill()  # An orderly stop would wait seconds for the loaders' connections.
             self._etcd.wait()
             self._etcd = None
@@ -118,7 +120,7 @@ class Member:
 
     def sweep(self) -> Stopped:
         self.stop()
-        return Stopped(self._permit, wal.read(self._data), self.watch())
+        return Stopped(self._permit, wal.read(self._data), self.watch(), self._failures)
 
     def start_cold(self, permit: Permit, disk: Disk, term: int, new_store: str) -> bool:
         """`new_store` is a token that makes a new store's ids differ from any earlier one's."""
@@ -155,6 +157,7 @@ class Member:
             self._empty_folder()
             self._others.ask("cluster/member/add", peerURLs=own)
             log.info("joining the others as a new member")
+        self._failures = 0
         self._start()
 
     def _empty_folder(self) -> None:

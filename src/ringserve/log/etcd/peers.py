@@ -77,13 +77,13 @@ def goes_first(name: str, others: Iterable[Peer]) -> bool:
 
 
 @asynccontextmanager
-async def in_reach(identity: Identity) -> AsyncIterator[list[Peer]]:
+async def in_reach(identity: Identity, patience_s: float = 0) -> AsyncIterator[list[Peer]]:
     """The other loaders that answer."""
     links, peers = [], []
 
     async def greet(address: str) -> None:
         with suppress(LinkError, TimeoutError):
-            async with asyncio.timeout(GREET_S):
+            async with asyncio.timeout(max(GREET_S, patience_s)):
                 links.append(link := await dial(identity, address, "copy"))
                 if link.peer.name != identity.name:
                     peers.append(Peer(link, await link.receive(_SUMMARY)))

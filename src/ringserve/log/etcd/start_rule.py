@@ -5,6 +5,7 @@ Any stopped member may have an old disk, so it starts in only two ways, and othe
 - Warm: the other two commit a write while it is stopped. Both then hold all that it ever promised.
 - Cold: all three are stopped, as two sweeps confirm. A member with the latest log has its term
   raised above all three, and starts with one partner. The third member then starts warm.
+  One whose etcd keeps failing, beside two whose etcd runs, counts as the one lost disk.
 
 journal/decisions/etcd.md has the model of this rule, and the weaker rules that fail.
 """
@@ -19,6 +20,8 @@ TERMS_PER_S = 1 << 16
 """A cold start that may follow a restore raises the term to this many times the Unix time."""
 STUCK_S = 30.0
 """Two running members that commit nothing for this long are stopped, and the store starts cold."""
+MOST_FAILURES = 3
+"""After so many cold starts in a row in which its etcd ended, a folder is taken for damaged."""
 
 
 class Disk(Struct, frozen=True):
@@ -45,6 +48,8 @@ class Stopped(Struct, frozen=True):
     disk: Disk
     is_unbroken: bool = False
     """Its process has run etcd on this folder, and has watched the folder ever since."""
+    failures: int = 0
+    """How many sweeps in a row have found that its etcd had ended by itself."""
 
 
 class ColdStart(Struct, frozen=True):
@@ -70,6 +75,10 @@ def choose(
     if any(sweep[host].permit.start != again[host].permit.start for host in sweep):
         return None
     disks = {host: stopped.disk for host, stopped in again.items()}
+    failing = [host for host, stopped in again.items() if stopped.failures]
+    sound = [host for host, disk in disks.items() if disk.member_id and host not in failing]
+    if failing and len(sound) > 1 and again[failing[0]].failures >= MOST_FAILURES:
+        disks[failing[0]] = Disk(term=disks[failing[0]].term)
     hosts = sorted(disks, key=lambda host: disks[host].last_entry, reverse=True)
     latest = disks[hosts[0]].last_entry
     is_new = latest[0] <= BOOTSTRAP_TERM

@@ -28,7 +28,7 @@ from ringserve.log.etcd.client import Client, NoAnswerError
 from ringserve.log.etcd.follower import LACKS_COMMITS, NO_PEER, Follower
 from ringserve.log.etcd.requests import GIVE_UP_S, Etcd
 from ringserve.log.etcd.tail import Change, Head, Point
-from ringserve.log.records import Latest, Record
+from ringserve.log.records import Latest, Record, next_era
 from ringserve.log.store import Store, keep_idle
 from ringserve.log.writer import Writer
 from ringserve.protocol.handshake import Identity
@@ -178,7 +178,9 @@ class EtcdStore(Store):
         if self._stuck and not excuse:
             async with peers.in_reach(self.identity) as others:
                 with suppress(StoreError):
-                    self._latest = await self._follower.latest(others)
+                    latest = await self._follower.latest(others)
+                    # An operator's consent is for the log that was offered.
+                    self._latest = self._latest if self._is_given_up else latest
                 if not peers.goes_first(self.identity.name, others):
                     return f"is waiting for its store: {self._stuck}"
         return excuse
@@ -227,18 +229,20 @@ class EtcdStore(Store):
                 return await self._begin(first, [claim, *tail.commit(claim.head, [first])])
             self._is_waiting = True
             if self._is_given_up and self._stuck in LOSSES:
-                return await self._recover()
+                await self._follower.take_latest()
+                if (own := await self._follower.latest(())).rank >= self._latest.rank:
+                    return await self._recover()
+                self._latest, self._is_given_up = own, False
             if clock.now() > max(began, self._answered_at) + STUCK_TURN_S:
                 self._rest_until = clock.now() + REST_S
             await asyncio.sleep(POLL_S)
         raise DeposedError(f"its turn has passed, since it {excuse}")
 
     async def _recover(self) -> Writer:
-        """Start a new era in etcd, from the latest copy in reach."""
-        await self._follower.take_latest()
+        """Start a new era in etcd, from the own copy."""
         last, old = await self._follower.last(), self._etcd.head
         era = max(int(time.time()), last.era + 1, old.end.position.era + 1 if old else 0)
-        first = _opening(last, era)
+        first = _opening(last, next_era(era, by_consent=True))
         head = tail.new(self.identity.cluster.id, last.position, self.identity.name)
         writer = await self._begin(first, tail.restart(old, head, first))
         writer.lost = True

@@ -15,7 +15,7 @@ from ringserve.loader.shell import HOLDERS_S
 from ringserve.log.election import POLL_S, Lead, Standby
 from ringserve.log.etcd.peers import GREET_S
 from ringserve.log.holders import LOADER
-from ringserve.log.records import Record, Stream
+from ringserve.log.records import Record, Stream, is_by_consent
 from ringserve.log.writer import Append
 from ringserve.proof.simulator.audit import AuditedLoader
 from ringserve.proof.simulator.lone import Lone, Task
@@ -43,7 +43,7 @@ class Loader(Process):
         self._is_shared = len(site.loaders) > 1
         self._standby = Standby()
         self._turn = 0
-        self._has_given_up = self._has_confirmed = False
+        self._has_confirmed = False
         self._journaled: Append | None = None
         self._links: dict[int, End] = {}
         self._binds: list[tuple[float, Bind, End]] = []
@@ -140,16 +140,19 @@ class Loader(Process):
             self._new_core(None).repeat(store.pending[self.machine])
             yield lambda: log.has_started
         assert log.lead
-        is_lost, is_empty = log.lead.is_lost, not self.read("journal")
+        journal = self.read("journal")
+        eras = log.lead.outline.eras_after(journal[-1].index if journal else 0)
+        is_lost, is_empty = log.lead.is_lost or bool(eras), not journal
         self.world.reached["start without most holders"] += is_lost
         leader = self._new_core(log.lead.first - 1)
         leader.marks.recall(
             store.memos.get(self.machine), 0, lost_copies=is_lost, shared=self._is_shared
         )
         is_sole_backup = store.is_backup and log.lead.holders.named == {LOADER}
-        if is_sole_backup or (is_lost and (self._has_given_up or store.is_backup or is_empty)):
+        is_doubted = any(map(is_by_consent, eras)) or store.is_backup or is_empty
+        if is_sole_backup or (is_lost and is_doubted):
             leader.halt("most copies of its log were lost")
-        self._has_given_up = self._has_confirmed = log.gives_up = False
+        self._has_confirmed = False
         leader.repeat(store.pending[self.machine])
         self.log.spawn(self._ask_loaders(leader))
         yield from self._bind_keys(leader)
@@ -299,7 +302,7 @@ class Loader(Process):
                 case GiveUp():
                     if self.log.lead:
                         self.log.begin()
-                    self._has_given_up = self.log.gives_up = True
+                    self.log.give_up()
 
     def _check(self, message: object) -> None:
         require, state = self.world.require, self._store.state

@@ -36,11 +36,14 @@ class Lone:
         self.start: Start | None = None
         self.lead: Lead | None = None
         self.away: tuple[str, ...] = ()
-        self.gives_up = False
         self._queue: list[Append] = []
         self._tasks: dict[Task, Condition] = {}
         loader.every(TICK_S, partial(self._advance, reviews=True))
         loader.every(IDLE_S, self._idle)
+
+    def give_up(self) -> None:
+        if self.start:
+            self.start.gives_up = True
 
     def _idle(self) -> None:
         for link in self.links.values():
@@ -131,13 +134,12 @@ class Lone:
             self.peers.answered(peer, said, now)
             if self.lead:
                 self.lead.answered(peer, said)
-        if self.start and (not peer or peer.name == LOADER or peer.extent.last):
-            self.start.gives_up = self.gives_up
-            if started := self.start.step(now):
-                for holder in sorted(set(self.start.awaited) - {LOADER}):
-                    self._store.hurt(holder)  # `recover` has declared its copy lost.
-                self.start, self.lead = None, Lead(self.peers, started, now)
-                self.lead.take = self._take
+        is_news = not peer or peer.name == LOADER or peer.extent.last
+        if self.start and is_news and (started := self.start.step(now)):
+            for holder in sorted(set(self.start.awaited) - {LOADER}):
+                self._store.hurt(holder)  # `recover` has declared its copy lost.
+            self.start, self.lead = None, Lead(self.peers, started, now)
+            self.lead.take = self._take
         if lead := self.lead:
             confirmed = lead.confirmed
             if reviews:
