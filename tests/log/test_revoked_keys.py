@@ -4,6 +4,7 @@ import asyncio
 import shutil
 
 from ringserve.log.holders import LOADER
+from ringserve.log.records import PAGE_BYTES
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
 from tests.log.network import end, held_by, lead, payloads, scene, until
@@ -55,3 +56,23 @@ async def test_the_copies_of_holders_in_contact_outlast_a_revocation(net):
     lose_the_loader_s_disk(net)
     async with net.leader() as (store, _):
         assert await payloads(store) == [b"first", b"second"]
+
+
+@scene
+async def test_an_old_disk_that_is_being_filled_does_not_condemn_the_copies_of_an_earlier_key(net):
+    await with_two_loads(net)
+    put_back = net.snapshot()
+    later = [bytes([number]) * PAGE_BYTES for number in range(3)]
+    async with net.leader() as (store, writer):
+        for payload in later:
+            await writer.append("journal", payload)
+        await until(lambda: store._peers["agent c"].extent.last >= writer.position.index)
+    await net.kill("a", "b", wipe=True)
+    rotate(net)
+    put_back()
+    async with net.loader() as store:
+        starting = asyncio.create_task(lead(store))
+        await until(lambda: not store.latest().is_own)
+        store.give_up()
+        await starting
+        assert await payloads(store) == [b"first", b"second", *later]

@@ -6,6 +6,7 @@ Each disk has at most one request under way, so commits gather while it syncs.
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -103,9 +104,18 @@ class Peers(dict[str, Peer]):
     def write(
         self, peer: Peer, extent: Extent, after: int, rows: Sequence[Row], now: float
     ) -> None:
-        assert peer.said is not None
         if extent != peer.said or not self.seals.is_current(extent):
             extent = self.seals.extent(extent)
+        self._write(peer, extent, after, rows, now)
+
+    def prepare(self, extent: Extent, after: int, rows: Sequence[Row], now: float) -> None:
+        """Write to the own disk in a start. Its seal stays, since that says when it last led."""
+        self._write(self[LOADER], extent, after, rows, now)
+
+    def _write(
+        self, peer: Peer, extent: Extent, after: int, rows: Sequence[Row], now: float
+    ) -> None:
+        assert peer.said is not None
         if rows or after < peer.said.last:
             peer.outline = None
         sealed = list(rows if peer.name == LOADER else map(self.seals.row, rows))
@@ -113,7 +123,8 @@ class Peers(dict[str, Peer]):
         peer.due_at += sum(len(row.body) for row in rows) / SLOWEST_BYTES_PER_S
 
     def promise(self, peer: Peer, term: int, now: float) -> None:
-        self.write(peer, replace(peer.extent, promised=term), peer.extent.last, (), now)
+        write = self.prepare if peer.name == LOADER else partial(self.write, peer)
+        write(replace(peer.extent, promised=term), peer.extent.last, (), now)
 
     def send(self, peer: Peer, request: Request, now: float) -> None:
         peer.request, peer.sent_at, peer.due_at, peer.page = request, now, now + AWAY_S, None

@@ -158,7 +158,7 @@ class Start:
             is_whole=kept.is_whole or last == best.last,
             witness=witness,
         )
-        peers.write(own, extent, shared, [record.row() for record in records], now)
+        peers.prepare(extent, shared, [record.row() for record in records], now)
         return False
 
     def _next_page(self, source: Peer, best: Outline, now: float) -> list[Record]:
