@@ -168,6 +168,7 @@ and not all of those have an entry.
 ## The store and its leader
 
 - [Accepting a clock's gap later looked like a restored backup](store/accepted-clock-gap-faked-a-restore.md)
+- [After a rotation, a start from an old disk disbelieved the later copy that it was reading](store/rotation-condemns-a-later-copy.md)
 - [`recover` could go on from less than the log that it had shown, and erase that log](store/recover-goes-on-from-less-than-it-offered.md)
 - [A recovery that another loader finished had no halt, no gap and no doubt about keys](store/cut-recovery-goes-on-in-silence.md)
 - [After a blackout, one damaged member kept etcd down for good](store/damaged-member-keeps-etcd-down.md)
@@ -463,6 +464,7 @@ and not all of those have an entry.
 ## The gateway
 
 - [A key removed in place worked while lines were appended](gateway/appends-put-off-a-revocation.md)
+- [Behind nginx, a rolling restart of the gateways gave 502s](gateway/nginx-bars-every-gateway.md)
 - [The balancer never used a gateway that had a new address](gateway/balancer-keeps-an-old-address.md)
 - [Long conversations fell from 90% good to under 20%, with no fault](gateway/long-conversations-cliff.md)
 - [A keys file that kept changing revoked nothing](gateway/busy-keys-file.md)
@@ -523,6 +525,7 @@ and not all of those have an entry.
 ## Admission and tenants' shares
 
 - [A tenant's new requests take the places of its cut streams](admission/cut-stream-loses-its-place.md)
+- [In a reload, a tenant's flex work got all its other requests refused](admission/a-drain-s-flex-work-shuts-its-tenant-out.md)
 - [The one door sheds tenants that are within their shares (open)](admission/one-door-sheds-the-wrong-tenants.md)
 - [A burst of short prompts froze the head](admission/burst-freezes-head.md)
 - [A canary doubled a tenant's limits](admission/canary-doubles-limits.md)

@@ -67,3 +67,24 @@ def test_a_drain_ends_though_the_tenant_stays_at_its_limit_under_the_next_head(m
     assert running((old, new), flex + chat) == [False, False, True, True]
     old.run(30)
     assert all(each.finished for each in flex)
+
+
+@pytest.mark.parametrize(("limit", "most"), [(4, 4), (3, 4)])
+def test_a_drain_s_flex_work_does_not_shut_its_tenant_s_other_requests_out(
+    monkeypatch, limit, most
+):
+    monkeypatch.setattr(flex_work, "PATIENCE_S", 3)
+    rings, share = two_heads(), Share(sessions=limit)
+    old, new = rings
+    flex = [old.ask(100, 20_000, flex=True, share=share) for _ in range(4)]
+    old.run(0.5)
+    old.head.closing.assigned(1, leaving=True)
+    chat = [new.ask(100, 20_000, share=share) for _ in range(2)]
+    chat.append(brief := new.ask(100, 100, share=share))
+    old.run(8)
+    assert sum(running([old], flex)) + len(chat) == most
+    while not brief.finished:
+        new.run(1)
+    again = new.ask(100, 10, share=share)
+    new.run(5)
+    assert again.finished

@@ -107,7 +107,7 @@ def test_flex_work_waits_through_an_overload_unless_its_ring_drains(drains):
 def test_a_tenant_s_limits_hold_in_a_drain_and_it_still_ends(share, is_overloaded, monkeypatch):
     monkeypatch.setattr(flex_work, "PATIENCE_S", 0.5)
     ring = Pipeline(4, row_s=4e-4)
-    chat = [ring.ask(30_000, 1, resumed=True) for _ in range(4 * is_overloaded)]
+    chat = [ring.ask(30_000, 1, resumed=True, tenant="other") for _ in range(4 * is_overloaded)]
     flex = [ring.ask(100, 20, flex=True, share=share) for _ in range(8)]
     ring.head.closing.assigned(1, leaving=True)
     most = 0

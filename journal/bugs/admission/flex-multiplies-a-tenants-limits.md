@@ -12,7 +12,7 @@ Found by an independent tester, a model: `flex-doubles-a-tenants-sessions.py` an
 work, since that tier is to yield. Instead the next tick pauses the tenant's newest flex sessions.
 
 A tenant that stays at its limit on the new generation would then starve its flex streams on the old one, until the drain cut them. So a drain still
-promotes them after its patience. They then count as ordinary sessions, and the tenant's new requests are refused until it is below its limit.
+promotes them after its patience. At first they then counted as ordinary sessions, which [shut the tenant out](a-drain-s-flex-work-shuts-its-tenant-out.md).
 
 **Tests.** `tests/head/test_allowance.py`. Both scripts pass.
 

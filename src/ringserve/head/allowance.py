@@ -3,7 +3,7 @@
 - The count is over both tiers, and over all the ring's generations and placements.
 - An ordinary request is refused at a limit, but never because of flex work, which gives way to it.
 - Flex work starts only below the limits, and pauses while its tenant is beyond them.
-- Flex work that a drain has promoted can no longer give way, and so counts as ordinary.
+- Flex work that a drain has promoted can no longer give way. It counts only against more flex work.
 - Gateways tell what is held under heads on other hosts: see `gateway.allowances`.
 """
 
@@ -48,7 +48,8 @@ class Allowance:
         for head in (self, *self._beside):
             if tenant := head.ordinary.get(name):
                 held += Holdings(tenant.sessions, tenant.tokens)
-            held += head.flex_work(name) if with_flex else head._promoted_of(name)
+            if with_flex:
+                held += head.flex_work(name)
         return held
 
     def flex_work(self, name: str) -> Holdings:

@@ -103,5 +103,5 @@ def unstarve(work: Work, served_s: float, stall_s: float) -> None:
 
 
 def _awaits_its_own(work: Work, tenant: Tenant) -> bool:
-    """Only this head's flex work counts, or a tenant that stays at its limit would end no drain."""
-    return tenant.share.is_reached_by(work.allowance.flex_work(tenant.name))
+    """One session always goes on, or a tenant that stays at its limit would end no drain."""
+    return tenant.is_at_its_limit and work.allowance.flex_work(tenant.name).sessions > 0
