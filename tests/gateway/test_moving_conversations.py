@@ -111,6 +111,14 @@ def test_no_long_turn_goes_to_a_ring_that_has_just_emptied():
     assert goes_to(rig, 1000, max_tokens=200) == 2
 
 
+def test_nor_does_one_from_a_gateway_that_never_saw_that_ring_at_work_in_its_drain():
+    rig = placing()
+    turn(rig, 1000)
+    switch(rig, **BUSY)
+    rig.report(1, "a", drained_s=1)
+    assert goes_to(rig, 1000, max_tokens=200) == 2
+
+
 def test_while_memory_is_short_no_turn_prolongs_the_drain_and_none_waits_for_it():
     rig = placing()
     for words in 3000, 3001, 3002:

@@ -7,7 +7,7 @@ from ringserve.backends.interface import Sizes
 from ringserve.proof.plans import ring
 from ringserve.protocol import operator
 from ringserve.protocol.plan.schema import Limits
-from tests.known.marks import known
+from tests.loader.scenes import always
 from tests.loader.world import PIN, World, plan, why
 
 EAST = {"east": "h1 h2"}
@@ -113,9 +113,22 @@ def test_such_a_rollback_finishes_after_a_shorter_drain():
     assert generations(world) == {4}
 
 
-@known("it waits for a drain that seems to end sooner, and the rejected weights serve meanwhile")
 def test_such_a_rollback_stops_the_rejected_weights_beside_a_shorter_drain_too():
     assert not rolled_back_beside_a_drain(100).routes()
+
+
+def test_such_a_rollback_is_no_swap_if_that_drain_ends_at_once():
+    world = World()
+    save(world, "a", 73)
+    save(world, "b", 73)
+    world["g1"].busy = True
+    save(world, "c", 73)
+    always(world, world.routes)
+    world.roll_back(1)
+    world.run(2)
+    world["g1"].busy = False
+    world.run(20)
+    assert generations(world) == {4}
 
 
 def test_check_says_what_a_reload_borrows_and_carries_or_why_the_plan_cannot_fit(cluster):

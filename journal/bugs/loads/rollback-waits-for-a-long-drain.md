@@ -6,12 +6,13 @@ weights answered meanwhile. The manual promises that such a rollback becomes a s
 
 **Cause.** The rings that must go for a waiting one were chosen as if every drain had ended already.
 
-**Fix.** The rejected ring gives way unless the earlier drain will end first, by the heads' counts of tokens left. Always swapping would often
-have added an outage and gained no time, since a drain that has begun usually ends before one that begins now.
+**Fix.** The rejected ring gives way once the rollback has waited 5 s, which lets an idle drain end.
 
-**Tests.** `test_a_rollback_that_does_not_fit_beside_a_drain_stops_the_rejected_weights`,
-`test_such_a_rollback_is_a_swap_if_that_drain_would_take_longer`.
+The first fix waited if the heads' counts of tokens left said that the earlier drain would end first. Answers with no `max_tokens` count as if
+they would fill their contexts, so that was little better than chance, and the rejected weights answered meanwhile.
 
-**Cost.** That swap is an outage of the ring, as any is. Answers with no `max_tokens` count as if they would fill their contexts, so with such
-clients the choice is little better than chance. So the bug is narrowed, and the wait that remains is a known issue:
-`test_such_a_rollback_stops_the_rejected_weights_beside_a_shorter_drain_too`.
+**Tests.** `test_a_rollback_that_does_not_fit_beside_a_drain_stops_the_rejected_weights`, and those that begin `test_such_a_rollback` in `tests/memory/test_fit.py`.
+
+**Cost.** That swap is an outage of the ring, until either drain has ended and the weights are loaded. If the earlier drain ends first, the rollback
+serves no sooner for it. A wait is preferred to answers from rejected weights. In `rollback-beside-a-drain.py one` all 170 answers were right,
+and the longest wait for a first token was 9.7 s.

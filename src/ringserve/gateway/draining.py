@@ -181,7 +181,9 @@ def _prolongs_in_vain(
     # Turns that wait in a queue could otherwise each make room for the next, without end.
     due_at = max(old.ends_by, old.draining_since + LONG_ANSWER_S)
     left = min(old.report.tokens_left, (due_at - now) / old.slow_gap_s)
-    is_known = old.report.tokens_left > 0 or old.ends_by < math.inf  # It may have just emptied.
+    report = old.report
+    has_emptied = report.drained_s > 0 and not (report.running or report.waiting)
+    is_known = report.tokens_left > 0 or old.ends_by < math.inf or has_emptied
     return is_known and left < tokens - worth_steps < math.inf
 
 

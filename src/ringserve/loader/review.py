@@ -25,6 +25,8 @@ from ringserve.protocol.plan.schema import Plan
 NAMES_SHOWN = 5
 DEAD_S = 5.0
 """A ring counts as dead once one of its hosts has been silent for this long."""
+IDLE_DRAIN_S = 5.0
+"""How long a rollback waits for an earlier drain's room before it takes the rejected ring's."""
 BROKEN_S = 10.0
 VERIFY_AGAIN_S = 10.0
 """A node that lacked the weights or a link is asked again after this long."""
@@ -156,6 +158,8 @@ class Review:
         # It may be the loader that is cut off from the head, so a gateway's word counts too.
         healthy = heard_well or any(ring.id in node.healthy for node in fleet.gateways.values())
         is_placing = ring.state == RingState.PLACING and not silent
+        is_rollback = self.state.intent(ring).rollback == ring.id.generation
+        is_waiting_rollback = is_rollback and ring.state == RingState.WAITING
         health = self.deadlines("health", ring.id)
         return Seen(
             ring.id, frozenset(ring.all_hosts), ring.state,
@@ -166,8 +170,8 @@ class Review:
             broken=health.passed("unhealthy", BROKEN_S, holds=not healthy),
             cramped=is_placing and any(stage and stage.awaits_room for stage in fleet.stages(ring)),
             moving=ring.is_being_moved,
+            has_waited=health.passed("waiting", IDLE_DRAIN_S, holds=is_waiting_rollback),
             placed=self.placed(ring),
-            tokens_left=report.tokens_left if (report := fleet.report(ring)) else 0,
         )  # fmt: skip
 
     def missed_hosts(self, ring: LiveRing) -> dict[str, str]:

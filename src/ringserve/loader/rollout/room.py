@@ -38,9 +38,9 @@ class Seen:
     """A stage of it waits for other generations to give up device memory."""
     moving: bool = False
     """An operator's move of its stages has yet to end."""
+    has_waited: bool = False
+    """It is of a rollback, and has waited for longer than an idle ring takes to drain."""
     placed: Placed | None = field(default=None, compare=False)
-    tokens_left: int = field(default=0, compare=False)
-    """Of its longest answer."""
 
     @property
     def generation(self) -> int:
@@ -115,15 +115,10 @@ class Room:
                     going |= {each.id: each for each in unwanted if each.generation == generation}
             # A drain would make room in the end, but a ring that cannot answer need not be kept.
             if not self._fits(ring, {host}, self._on(host)):
-                going |= {each.id: each for each in unwanted if each.broken}
-                going |= {each.id: each for each in unwanted if self._gives_way(each, ring, host)}
+                # Nor need rejected weights, since no drain's end can be foreseen.
+                is_urgent = self._is_rollback(ring) and ring.has_waited
+                going |= {each.id: each for each in unwanted if each.broken or is_urgent}
         return list(going.values())
-
-    def _gives_way(self, rejected: Seen, ring: Seen, host: str) -> bool:
-        """A rollback waits for an earlier drain only if that will end before a swap's would."""
-        draining = (each for each in self._on(host) if each.state == RingState.DRAINING)
-        tokens_left = min((each.tokens_left for each in draining), default=-1)
-        return self._is_rollback(ring) and rejected.tokens_left <= tokens_left
 
     def _is_rollback(self, ring: Seen) -> bool:
         """Whether it is of a rollback that has yet to serve."""
