@@ -12,5 +12,5 @@ Found by an independent tester, a model: `record2`, find 4, `reload-lets-flex-wo
 
 **Test.** `test_a_drain_s_flex_work_does_not_shut_its_tenant_s_other_requests_out`.
 
-**Cost.** A promoted session does not pause, so in a drain a tenant can be beyond its limit by those that it has. That is one if it stays at its limit, and at worst the limit again.
+**Cost.** A promoted session does not pause, so in a drain a tenant can be beyond its limit by those that it has. That is one if it stays at its limit, and at worst the limit again. It is a known issue, with an expected failure.
 A drain lasts longer while the tenant's other requests leave its flex work few places.
