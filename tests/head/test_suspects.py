@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from ringserve.backends.answer import Finish
-from ringserve.head.suspects import FORGIVEN_S, STRIKES
+from ringserve.head.suspects import FORGIVEN_S, MOST_IN_A_ROW, STRIKES
 from ringserve.protocol.ring import Alarm
 from tests.head.ring import RING, Pipeline
 
@@ -70,3 +70,31 @@ def test_a_repeat_of_a_fatal_prompt_ends_with_no_crash_for_its_own_tenant_only()
     others = [ring.ask([1, 666, 2], 5, tenant="u"), ring.ask([1, 666, 3], 5)]
     ring.run_dry()
     assert all(len(each.tokens) == 5 for each in others)
+
+
+def repeats(ring):
+    return ring.head.report(True, ring.now).repeated_crashes
+
+
+def test_the_loader_hears_of_crashes_that_come_again_on_the_same_rows():
+    ring = Crashing(lambda table: (table["token"] == 666).any())
+    for number in range(2 * MOST_IN_A_ROW):
+        ring.ask([number, 666], 5), ring.run(3), ring.ask(3, 2), ring.run_dry()
+    assert repeats(ring) == 2 * MOST_IN_A_ROW * (STRIKES - 1)
+
+
+def test_crashes_on_ever_other_rows_are_left_to_count_against_their_host():
+    due = []
+    ring = Crashing(lambda table: due and due.pop())
+    ring.ask(10, 1_000_000)
+    for _ in range(STRIKES):
+        ring.run(2), due.append(True)
+    ring.run(2)
+    assert ring.crashes == STRIKES and not repeats(ring)
+
+
+def test_a_host_that_crashes_on_every_request_is_not_excused_for_ever():
+    ring = Crashing(lambda table: True)
+    for _ in range(2 * MOST_IN_A_ROW):
+        ring.ask(3, 2), ring.run_dry()
+    assert repeats(ring) == MOST_IN_A_ROW * (STRIKES - 1)

@@ -79,6 +79,7 @@ class Node:
     ended: bool = False
     """It closed its links when it went down."""
     stage_state: str = "ready"
+    repeated_crashes: int = 0
     step_s: float = 0.01
     share_busy: float = 0.9
     starved: bool = False
@@ -424,6 +425,7 @@ class World:
                             running=int(node.busy),
                             drained=not node.busy and ring_id in node.leaving(),
                             link_bytes_per_s=((0, 1e9),),
+                            repeated_crashes=node.repeated_crashes,
                         )
                     )
         for assigned, now, incoming, ring_id in node.placements("incoming"):

@@ -16,8 +16,18 @@ A kill, SIGBUS and a failed checksum give no strike, since they say nothing abou
 **A second tester,** also a model, retried the request after each 500, and nobody else got an answer in 100 s. Each repeat crashed the stage again,
 and the crashes raised its back-off to 10 s. The head now ends a tenant's repeats of that prompt at once, and such crashes add no back-off
 (`test_a_repeat_of_a_fatal_prompt_ends_with_no_crash_for_its_own_tenant_only`, `test_only_a_crash_on_no_request_s_rows_delays_the_next_start`).
-Each different fatal prompt still costs every ring that it reaches three to five restarts of a stage. That tester also saw, with no control
-run, that a second fatal prompt made the loader move the stage to a standby, which lost the cache.
+Each different fatal prompt still costs every ring that it reaches three to five restarts of a stage.
+
+**A healthy host was replaced.** That tester also saw a second fatal prompt make the loader move the stage to a standby, which lost the cache
+(`crash-probe-changes.py standby`). Each restart was a short stop of that host, and counted for at least 0.5 s, though three took 0.17 s.
+
+- The head now counts the crashes that come again on the same rows of a request, in the optional `RingReport.repeated_crashes`. When that rises, the loader
+  clears the ring's short stops. A stop also counts only from the end of the one before, so the report comes before they can add up to 4 s.
+- Excusing every crash on rows was not chosen, nor every crash that ends a request. A host with a bad processor would then keep its place for ever.
+  For the same reason the count stands still once eight requests have ended this way with no answer finished between them.
+- On real processes the third fatal prompt moved the stage. Now twelve move nothing, and the cache stays (one run each). The tests are in
+  `tests/health/test_crashes.py` and `tests/head/test_suspects.py`.
+- The cost: a client that keeps sending fatal prompts also hides another host's short stops. A loader of 0.14.0 ignores the count.
 
 **Not chosen.** Ending all the requests of the third fatal step would end innocent streams, which replay in the same batches. Asking the
 agent which steps the stage held is not exact either: it holds up to three, and may not have said that the first is done.

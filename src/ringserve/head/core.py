@@ -250,7 +250,8 @@ class Head:
         if self.epoch and self.epoch.number == alarm.epoch:
             self._close_epoch()
         if alarm.crashed and self._closed and self._closed.number == alarm.epoch:
-            culprit = self._suspects.crashed(self._closed.spans_of(*alarm.crashed), now)
+            spans = self._closed.spans_of(*alarm.crashed)
+            culprit = self._suspects.crashed(spans, self._totals.finished, now)
             if culprit and self._service:
                 self.notes.append(f"ended request {culprit.request.request.hex()}: {CRASHED}")
                 self._service.fail(culprit, CRASHED, now)
@@ -488,6 +489,7 @@ class Head:
             drained_s=self.closing.drained_s,
             handed_over=self._handed_over,
             unanswered_s=now - self._answered_at if is_overdue else 0,
+            repeated_crashes=self._suspects.repeated_crashes,
         )
         return with_load(report, self._service, self._row_bytes, now) if self._service else report
 

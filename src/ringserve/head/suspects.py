@@ -4,6 +4,8 @@ Each request of the step in which a stage has crashed gets a strike. Those with 
 then run in a few steps of their own, so each further crash narrows them down. A request ends only
 if a stage crashes on its rows alone, and has crashed twice before with some of them. Its
 tenant's repeats of that prompt then end at once, since clients retry a 500.
+
+A crash that comes again on the same rows is their doing, so the loader holds it against no host.
 """
 
 from collections import Counter, defaultdict
@@ -20,6 +22,8 @@ FORGIVEN_S = 600.0
 """After so long with no crash, all strikes and prompts are forgotten."""
 MOST_PARTS = 4
 """A step's suspects are divided into so many steps. Each costs its stages their fixed time."""
+MOST_IN_A_ROW = 8
+"""If so many requests end this way with no answer finished between them, a host may be at fault."""
 CRASHED = f"this request has crashed a stage {STRIKES} times"
 
 
@@ -32,16 +36,25 @@ class Suspects:
         self._fatal: defaultdict[str, set[int]] = defaultdict(set)
         """By tenant, a hash of each request that has been ended."""
         self._forgiven_at = 0.0
+        self._crashed_on: dict[bytes, tuple[int, int]] = {}
+        """By request, its positions in the last crash that it was in."""
+        self._finished = self._in_a_row = 0
+        self.repeated_crashes = 0
+        """See `RingReport`."""
 
-    def crashed(self, spans: Sequence[Span], now: float) -> Session | None:
-        """Take the rows on which a stage has crashed. Return a session whose request must end."""
+    def crashed(self, spans: Sequence[Span], finished: int, now: float) -> Session | None:
+        """Take the rows on which a stage has crashed. Return a session whose request must end.
+
+        `finished` counts the head's whole answers.
+        """
+        self._note_repeat(spans, finished)
         sessions = {session.request.request: session for session, _, _ in spans}
         self._strikes.update(sessions.keys())
         self._forgiven_at = now + FORGIVEN_S
         most = max((self._strikes[each] for each in sessions), default=0)
         if len(sessions) == 1 and most >= STRIKES:
-            self._strikes.clear()
-            self._apart.clear()
+            self._clear_strikes()
+            self._in_a_row += 1
             request = spans[0][0].whole.request
             self._fatal[request.tenant].add(_hash_of(request))
             return spans[0][0]
@@ -49,13 +62,29 @@ class Suspects:
             self._apart = {each for each in sessions if self._strikes[each] == most}
         return None
 
+    def _note_repeat(self, spans: Sequence[Span], finished: int) -> None:
+        self._in_a_row *= finished == self._finished
+        self._finished, is_repeat = finished, False
+        rows: dict[bytes, tuple[int, int]] = {}
+        for session, start, end in spans:
+            first, last = self._crashed_on.get(request := session.request.request, (0, 0))
+            is_repeat |= start < last and first < end
+            first, last = rows.get(request, (start, end))  # Of all its choices.
+            rows[request] = min(first, start), max(last, end)
+        self._crashed_on |= rows
+        self.repeated_crashes += is_repeat and self._in_a_row < MOST_IN_A_ROW
+
+    def _clear_strikes(self) -> None:
+        self._strikes.clear()
+        self._apart.clear()
+        self._crashed_on.clear()
+
     def is_fatal(self, request: Open) -> bool:
         return request.tenant in self._fatal and _hash_of(request) in self._fatal[request.tenant]
 
     def tick(self, now: float) -> None:
         if now > self._forgiven_at:
-            self._strikes.clear()
-            self._apart.clear()
+            self._clear_strikes()
             self._fatal.clear()
 
     def divide(self, spans: list[Span]) -> list[list[Span]]:

@@ -331,6 +331,8 @@ class RingReport(Struct, frozen=True, tag=True):
     """For one gateway: each limited tenant's ordinary sessions through the other gateways."""
     flex_tenants: dict[str, Holdings] = {}
     """Their flex sessions that hold blocks, through all gateways."""
+    repeated_crashes: int = 0
+    """How often a stage has crashed again on a request's same rows, which is no host's fault."""
 
     @property
     def flex_sessions(self) -> int:

@@ -9,6 +9,7 @@
 - While most hosts are starved, only stops count. If they fall silent in turn, only very long ones.
 - A head has the most work, so it suffers first in any overload. Trouble that the head before it had
   too, and has outlived, is the load's doing.
+- A crash that comes again on the same rows is a request's doing, and clears the ring's short stops.
 """
 
 import math
@@ -90,6 +91,8 @@ class Evidence:
     """All hosts that the loader hears."""
     hung_up: Container[str]
     """Hosts that have closed their link to the loader, which an overloaded host does not do."""
+    repeated_crashes: int | None
+    """See `RingReport`. None without a report."""
 
 
 def excused(suspicion: Suspicion, why: str) -> Suspicion:
@@ -113,6 +116,7 @@ class Judge:
         self._heads_trouble: dict[tuple[str, bool], float] = {}
         """When each head of the ring last had a stop, or with False only stalls."""
         self._ring: Ring | None = None
+        self._repeated_crashes = 0
         self._now = 0.0
         self._since: dict[Hashable, float] = {}
         self._before: dict[Hashable, float] = {}
@@ -141,6 +145,10 @@ class Judge:
         if len(starved) > 1 and 2 * len(starved.intersection(ring.hosts)) > len(ring.hosts):
             self._forget_sickness()
             return [each for each in stops if lasted_s[each] >= self._shortage_s(each, evidence)]
+        if (crashes := evidence.repeated_crashes) is not None:
+            if crashes > self._repeated_crashes:
+                self.stalls = Stalls()
+            self._repeated_crashes = crashes
         self.stalls.observe(stalling, _stalled_s(evidence), now)
         if now >= self._sampled_at + SAMPLE_S:
             self._sampled_at = now

@@ -8,6 +8,7 @@ sick only if they `stand_out` from all the others, since what all share is no fa
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Hashable, Mapping
 from dataclasses import dataclass, field
+from math import inf
 from statistics import median_low
 from typing import Generic, NamedTuple, TypeVar
 
@@ -164,7 +165,9 @@ class Stalls:
         for place in lengths_s:  # A host's stages stand still together.
             lengths_s[place] = min(lengths_s[place], STATUS_S)
         for place in self._stopped_at.keys() - stopped:
-            lengths_s[place] += now - self._stopped_at[place] + UNSEEN_S
+            earlier = self._stops.get(place)  # A stop began no sooner than the last one ended.
+            began = max(self._stopped_at[place] - UNSEEN_S, sum(earlier[-1]) if earlier else -inf)
+            lengths_s[place] += now - min(began, self._stopped_at[place])
         self._stopped_at = {place: self._stopped_at.get(place, now) for place in stopped}
         self._totals_s = totals_s
         for place, length_s in lengths_s.items():

@@ -175,7 +175,9 @@ def _evidence(review: Review, ring: LiveRing, late: set[str]) -> Evidence:
     gone = gone if gone and _is_broken(fleet, ring) else []
     near = (fleet.agents.get(host) for host in (*ring.hosts, *ring.ring.standby))
     starved = [agent.name for agent in near if agent and agent.as_agent.starved]
-    return Evidence(ring.ring, gone, words, stages, unseen, starved, fleet.agents, fleet.hung_up_at)
+    crashes = report.repeated_crashes if (report := fleet.report(ring)) else None
+    contact = fleet.agents, fleet.hung_up_at
+    return Evidence(ring.ring, gone, words, stages, unseen, starved, *contact, crashes)
 
 
 def _is_known_lost(review: Review, host: str) -> bool:
