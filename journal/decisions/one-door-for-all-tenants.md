@@ -85,6 +85,40 @@ A standing queue of B seconds makes B / W of the prompts late, if each may wait 
 
 With 2.7, two tests of recovery after a loss failed. So the first late prompts of a passing overload can still wait over 3 times `queue_s`, and that known issue stays.
 
+## Modest tenants
+
+The rule above [shed tenants that were well within their shares](../bugs/admission/one-door-sheds-the-wrong-tenants.md). Now the door is not for a tenant that has asked for under 80%
+of its share of prefill in about 30 s. Shares are by weight among those that ask, less the smallest tenth. With one tenant nothing changes.
+
+[`door_neighbours.py`](../experiments/door_neighbours.py) puts five such tenants beside each of three floods, on two seeds. These are their refusals, of about 800 prompts in each row:
+
+| The flood is of | 0.14.0 | `668cb575` | Now |
+|---|---|---|---|
+| Prefill | 0 | 18 | 0 |
+| Cache | 0 | 124 | 0 |
+| Streams | 0 | 123 | NNN |
+
+These are two seeds that the tuning did not use, with `668cb575` first:
+
+| Case | Good tokens/s | Later turns good, % |
+|---|---|---|
+| Overload, 8 tenants | 4,068/4,170; 3,996/4,102 | 86/88; 89/86 |
+| Overload, 1,000 tenants | 4,053/4,123; 3,948/3,965 | 93/87; 93/85 |
+| A crowd of 8 tenants | 4,672/4,491; 4,503/4,490 | 91/94; 91/95 |
+| A crowd of 1,000 | 4,201/4,199; 4,245/4,032 | 94/96; 95/96 |
+| 8 tenants, a slow stage and stalls: all tokens/s, since none is good | 1,507/1,592; 1,532/1,611 | |
+| 8 tenants, short of CPU | The same: 1,245/2,033 | 74/85 |
+| 8 tenants beside a pool of 300 clients | The same: all good, none refused | 100 |
+
+| What lost, on one seed | Why |
+|---|---|
+| A second door for refusals of cache | It left a flood of streams as it was, and spared only half of the bursts |
+| Streams count in a tenant's demand, and the smallest half dilute no share | No neighbour was refused, but the overloads fell to 3,395 and 2,984. Most tenants were modest |
+| Modest up to 90% of the share | The small tenant beside 8 others fell from 97% good to 88 |
+
+**`streams` is not won back.** It has one tenant, and lost its 12 points to the shorter wait of late prompts, as the table above shows. A pool of clients keeps a queue of fixed length,
+so either few wait long or more wait less. The old wait was K45.
+
 ## What stands in the way
 
 - **The door needs 10 s to tell a pool from an overload, and tries again after 30 s.** Both let in late prompts, which are most of the late ones that remain. Later turns are refused while those are read.

@@ -3,7 +3,8 @@
 A prompt is on time if it and the others in its line can all meet their deadlines. Otherwise it is
 late, and gets what the others leave. It is refused if it would wait for longer than the `door`
 allows, whether for time or for room in the cache. A small tenant has a line of its own, and is not
-shed while all that it asks for is small, so a flood does not get it refused.
+shed while all that it asks for is small. Nor is a tenant whose `demand` is modest, even in bursts.
+So a flood gets neither refused.
 """
 
 import math
@@ -74,7 +75,9 @@ class Admission:
         more_rows = own.rows + min(work.pace.rows_for(session), waiting.step_rows)
         line = own if waiting.is_small(tenant, more_rows) else waiting.line
         asked_rows = more_rows + waiting.use.refused(tenant.name)
-        is_shed = door.is_shut and not waiting.is_small(tenant, asked_rows)
+        work.devices.demand.add(tenant.name, tenant.share.weight, work.pace.rows_for(session))
+        is_modest = self._is_modest(tenant)
+        is_shed = door.is_shut and not (is_modest or waiting.is_small(tenant, asked_rows))
         is_new = not (request.later_turn or session.resumed)
         is_late = not self._is_on_time(session, line, limits, now, sheds=is_shed and is_new)
         # Behind a shut door, a prompt gets in only if the queue is so short that it has a chance.
@@ -84,17 +87,24 @@ class Admission:
         if session.resumed:
             return None
         wait_s = self._wait_s(session, limits, now, is_late=is_late)
-        longest_s = door.longest_wait_s(work.pace.budget.limits, wait_s * bool(own.sessions), now)
+        found_s = wait_s * bool(own.sessions)
+        longest_s = door.longest_wait_s(work.pace.budget.limits, found_s, now, is_modest=is_modest)
         shed_s = shed_wait_s(work.pace.budget.limits, is_new=is_new)
         if is_shed and is_late and line is not own:
             wait_s = max(wait_s, self._line_s)
         is_soon = wait_s <= (shed_s if is_shed else longest_s)
         if is_soon and self._has_room(session, limits, shed_s if door.is_shut else longest_s):
             return None
+        work.devices.demand.found_no_room(session.most_rows * is_soon)
         work.devices.door = door
         door.refused(now)
         waiting.use.refuse(tenant.name, work.pace.rows_for(session))
         return max(1, min(wait_s, limits.longest_wait_s) / 2)
+
+    def _is_modest(self, tenant: Tenant) -> bool:
+        work = self._work
+        owed = shares.owed_rows_per_s(work.devices, work.tenants, tenant, work.pace)
+        return work.devices.demand.is_modest(tenant.name, owed) and not tenant.is_slowed
 
     def _is_on_time(
         self, new: Session, queue: Line, limits: Limits, now: float, *, sheds: bool
@@ -177,7 +187,9 @@ class Admission:
         pace = self._work.pace
         spare_s = _length_s(new, limits) - pace.rows_for(new) / pace.prefill_rows_per_s
         longest_s = max(min(longest_s, limits.queue_s), min(spare_s, limits.longest_wait_s))
-        return self._work.room.will_fit(new, longest_s / max(pace.lap_s, 1e-6))
+        life_s = new.request.options.max_tokens * max(pace.lap_s, limits.token_gap_s)
+        at_once = pace.most_rows_per_s * (life_s + pace.transit_s) / max(1, pace.rows_for(new))
+        return self._work.room.will_fit(new, longest_s / max(pace.lap_s, 1e-6), at_once)
 
     def _has_seat(self, session: Session, limits: Limits) -> bool:
         tenant, tenants = session.tenant, self._work.tenants

@@ -6,6 +6,7 @@ A head uses a `Devices` of its own while its first stage cannot run, so that it 
 
 from collections.abc import Iterator
 
+from ringserve.head.demand import Demand
 from ringserve.head.door import Door
 from ringserve.head.pace import Pace
 from ringserve.head.rates import Rate
@@ -25,6 +26,7 @@ class Devices:
         self.flex = Waiting()
         """Flex work gets only the time and the room that `waiting` leaves."""
         self.door: Door | None = None
+        self.demand = Demand()
         self.heads: dict[Tenants, Pace] = {}
         self.tokens = Rate()
         self.prefilled = Rate()

@@ -2,8 +2,8 @@
 
 A queue helps with a burst, and with clients that each wait for their answers. In an overload it
 would only spend the ring on late prompts. So the door shuts once refusals last, or the queue grows
-and its clients are no fixed pool. A shut door allows almost no queue,
-except to small tenants. All tenants have one door, since a thousand small queues show no overload.
+and its clients are no fixed pool. A shut door allows almost no queue, except to small and modest
+tenants. All tenants have one door, since a thousand small queues show no overload.
 
 The retries of waiting clients look like an overload until they are let in. So the door opens again
 when refusals stop, when demand falls, when the ring gets much faster, and from time to time.
@@ -77,9 +77,12 @@ class Door:
     def is_shut(self) -> bool:
         return self.shut_at < math.inf
 
-    def longest_wait_s(self, limits: Limits, wait_s: float, now: float) -> float:
+    def longest_wait_s(
+        self, limits: Limits, wait_s: float, now: float, *, is_modest: bool
+    ) -> float:
         """For a prompt that is not shed, and finds a queue of `wait_s`."""
-        burst_s = wait_s if now < self.burst_until else self.burst_s
+        # Whatever a modest tenant has queued is a burst, since it will soon be read.
+        burst_s = wait_s if is_modest or now < self.burst_until else self.burst_s
         return min(limits.queue_s + burst_s, BURST_QUEUES * limits.queue_s)
 
     def refused(self, now: float) -> None:

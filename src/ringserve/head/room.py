@@ -74,10 +74,13 @@ class Room:
             return True
         return free >= (1 - FLEX_SHARE) * (cache.reach - self.held)
 
-    def will_fit(self, new: Session, steps: float) -> bool:
-        """Whether a new session could start, once the streams have had `steps` more tokens."""
+    def will_fit(self, new: Session, steps: float, at_once: float) -> bool:
+        """Whether a new session could start, once the streams have had `steps` more tokens.
+
+        The ring can read only `at_once` others like it while it runs.
+        """
         is_first = not (self.sessions or self._cache.pool.withheld)
-        if is_first or not self._may_fill(new) or self.is_within_share(new, new=True):
+        if is_first or not self._may_fill(new) or self.is_within_share(new, at_once):
             return True
         peak_rows = self.forecast.peak_rows_after(self.forecast.curve(new), steps)
         return peak_rows <= self._cache.reach * BLOCK_ROWS
@@ -88,17 +91,20 @@ class Room:
             return False
         return self.forecast.peak_rows(self.forecast.curve(session)) > self._cache_rows
 
-    def is_within_share(self, session: Session, *, new: bool = False) -> bool:
-        """Whether its tenant competes for the cache, and would keep to its share as it grows."""
+    def is_within_share(self, session: Session, at_once: float = 0) -> bool:
+        """Whether its tenant competes for the cache, and would keep to its share as it grows.
+
+        `at_once` is for a new session. See `will_fit`.
+        """
         tenant = session.tenant
         if self._tenants.is_alone(tenant, self._others) or not self._may_fill(session):
             return False
         rows = len(session.tokens)
         growth = max(0, self.forecast.curve(session)[0].max() - rows)
-        if new:  # All of the tenant's waiting sessions will start before it.
-            expected = tenant.tokens + rows + growth * (tenant.sessions + 1)
-        else:
-            expected = tenant.blocks * BLOCK_ROWS + rows + growth * (len(tenant.started) + 1)
+        expected = tenant.blocks * BLOCK_ROWS + rows + growth * (len(tenant.started) + 1)
+        if at_once:  # The tenant's waiting sessions will start before it, but some may also end.
+            everything = tenant.tokens + rows + growth * (tenant.sessions + 1)
+            expected = min(everything, expected + at_once * (rows + growth))
         expected += self._others.blocks[tenant.name] * BLOCK_ROWS
         return bool(expected <= self._share_blocks(tenant) * BLOCK_ROWS)
 
