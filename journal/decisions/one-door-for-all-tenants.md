@@ -90,13 +90,13 @@ With 2.7, two tests of recovery after a loss failed. So the first late prompts o
 The rule above [shed tenants that were well within their shares](../bugs/admission/one-door-sheds-the-wrong-tenants.md). Now the door is not for a tenant that has asked for under 80%
 of its share of prefill in about 30 s. Shares are by weight among those that ask, less the smallest tenth. With one tenant nothing changes.
 
-[`door_neighbours.py`](../experiments/door_neighbours.py) puts five such tenants beside each of three floods, on two seeds. These are their refusals, of about 800 prompts in each row:
+[`door_neighbours.py`](../experiments/door_neighbours.py) puts five such tenants beside each of three floods, on two seeds. These are their refusals, of about 800 prompts in each row. The tuning used these cases:
 
 | The flood is of | 0.14.0 | `668cb575` | Now |
 |---|---|---|---|
 | Prefill | 0 | 18 | 0 |
 | Cache | 0 | 124 | 0 |
-| Streams | 0 | 123 | NNN |
+| Streams | 0 | 123 | 0 |
 
 These are two seeds that the tuning did not use, with `668cb575` first:
 

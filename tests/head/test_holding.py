@@ -252,3 +252,35 @@ def test_a_stream_that_has_outgrown_its_transcript_keeps_its_place_too(monkeypat
     ring.run(CUT_S - 1)
     assert ring.resume(request) == "not_held" and ring.told[-1].keeps_place
     assert not ring.head.closing.closed
+
+
+def opening(session, request, sessions, **fields):
+    asked = RING, session, request.to_bytes(16, "little"), "t", bytes(160), Options(5000)
+    return Open(*asked, share=Share(sessions=sessions), transcript=b"", **fields)
+
+
+def test_a_stream_that_lost_another_ring_gets_its_limited_tenant_s_next_place():
+    ring = Ring()
+    other = ring.ask(40, 5000, share=Share(sessions=1))
+    ring.head.open(0, opening(NEW_ID, 77, 1, lost_ring=True), ring.now)
+    assert ring.head.out.pop()[1].keeps_place
+    ring.head.cancel(Cancel(RING, other.session))
+    ring.head.open(0, opening(NEW_ID + 1, 99, 1), ring.now)
+    assert ring.head.out.pop()[1].reason == "overloaded"
+    ring.head.open(0, opening(NEW_ID + 2, 77, 1, lost_ring=True), ring.now)
+    assert list(ring.head.work.sessions) == [NEW_ID + 2]
+
+
+@pytest.mark.parametrize("is_a_resume", [False, True])
+def test_another_sending_with_no_token_takes_a_cut_stream_s_place_only_if_it_resumes_it(
+    is_a_resume,
+):
+    ring = Ring()
+    cut = ring.stream(500)
+    if is_a_resume:
+        ring.head.cancel(Cancel(RING, cut.session))
+    ring.head.open(0, opening(NEW_ID, cut.session, 2), ring.now)
+    ring.head.cancel(Cancel(RING, cut.session))
+    ring.head.open(0, opening(NEW_ID + 1, 99, 2), ring.now)
+    ring.head.open(0, opening(NEW_ID + 2, cut.session, 2), ring.now)
+    assert ring.head.out.pop()[1].keeps_place != is_a_resume

@@ -83,7 +83,7 @@ class Answers:
         arrival.account.enter(request.arrived_at, "recovery" if arrival.position else "waiting")
         if follows_loss(now, self._rings, request):
             request.spare_refusal()
-            request.lost_ring = request.resumed
+            request.lost_ring = True
         if refusal:
             self._roster.fail(request, refusal)
         else:

@@ -4,7 +4,8 @@ A request may wait if the rings, once they are there, could read its prompt and 
 within `limits.queue_s`. Any more are refused at once, which is kinder than a refusal after the
 wait. While a swap's drain has longer than that to go, the bound is only `limits.first_token_s`,
 which keeps the room for those who will not wait long. Past the bound, a tenant may still fill its
-equal share of it, so a flood shuts nobody out. Each model has a bound of its own.
+equal share of it, so a flood shuts nobody out. Each model has a bound of its own. A resumed
+stream counts against it, but is never refused.
 """
 
 from collections import Counter, defaultdict

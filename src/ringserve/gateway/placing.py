@@ -302,7 +302,7 @@ class Placer:
             if newest and request.key_state is KeyState.UNKNOWN:
                 self.roster.questions.ask(now, request, newest.load)
                 return State.LOOKING_UP
-            if not request.is_flex:
+            if not (request.is_flex or is_true_resume(self._rings, request)):
                 self._backlog.join(request)
             request.held = True
             if request.must_bind:  # Another gateway may bind its key while it waits.

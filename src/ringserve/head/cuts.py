@@ -2,7 +2,8 @@
 
 Such a stream's work stops at once, since its client may have left for good. If it is sent again, it
 is not refused for load. It may find its tenant at a limit, which must still hold. It then gets the
-next free seat, because the tenant's new requests are refused for as long as it keeps asking.
+next free seat, because the tenant's new requests are refused for as long as it keeps asking. So
+does a stream that has lost another ring along with its gateway.
 
 Times are by the head's clock of time served.
 """

@@ -104,8 +104,12 @@ class Holding:
         return is_unheld
 
     def is_running(self, request: bytes) -> bool:
-        streams = self._by_request.get(request, ())
-        return any(each.session and not _is_closed(each) for each in streams)
+        """Whether a stream of it can be handed over, or has come back and will soon begin."""
+        streams = (each for each in self._by_request.get(request, ()) if not _is_closed(each))
+        return any(
+            each.session and (_is_usable(each) if each.transcript else each.session.request.resumed)
+            for each in streams
+        )
 
     def follow(self, session: Whole) -> None:
         asked = session.request

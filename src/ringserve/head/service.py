@@ -150,6 +150,8 @@ class Service:
         return True
 
     def _is_back(self, request: Open) -> bool:
+        if request.lost_ring and not request.generated:  # Its place was lost with that ring.
+            return not self.holding.is_running(request.request)
         return request.transcript is not None and self.keeps_place(request.request)
 
     def keeps_place(self, request: bytes) -> bool:

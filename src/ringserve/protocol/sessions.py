@@ -128,7 +128,8 @@ class Open(Struct, frozen=True, tag=True):
     elsewhere: Holdings = Holdings()
     """The tenant's ordinary sessions under this ring's heads on other hosts."""
     lost_ring: bool = False
-    """It resumes a stream that lost its ring with its gateway, and so is as urgent as a replay."""
+    """It resumes a stream that lost its ring with its gateway, and so is as urgent as a replay.
+    If its tenant is at a limit, it gets the next free place."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
