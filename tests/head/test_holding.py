@@ -284,3 +284,17 @@ def test_another_sending_with_no_token_takes_a_cut_stream_s_place_only_if_it_res
     ring.head.open(0, opening(NEW_ID + 1, 99, 2), ring.now)
     ring.head.open(0, opening(NEW_ID + 2, cut.session, 2), ring.now)
     assert ring.head.out.pop()[1].keeps_place != is_a_resume
+
+
+def test_a_stream_that_awaits_a_seat_keeps_its_turn_when_another_sending_begins():
+    ring = Ring()
+    cut = ring.stream(500)
+    ring.deaf.add(NEW_ID)
+    ring.head.open(0, opening(NEW_ID, cut.session, 2), ring.now)
+    ring.head.cancel(Cancel(RING, cut.session))
+    ring.ask(40, 5000, share=Share(sessions=2))
+    for attempt in (1, 2):
+        ring.head.open(0, opening(NEW_ID + attempt, cut.session, 2), ring.now)
+        assert ring.head.out.pop()[1].keeps_place
+        ring.run(1)
+    assert ring.head.work.sessions[NEW_ID].made

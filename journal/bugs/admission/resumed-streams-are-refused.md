@@ -5,7 +5,7 @@ Found by a model, as tester: `record2`. Each breaks "A stream keeps its place fo
 | Script | How it showed | Cause | Fix |
 |---|---|---|---|
 | `limited-tenants-stream-is-refused-after-a-double-loss.py` | A gateway and a ring's first host were lost together. A tenant with `sessions` lost 4 of that ring's 4 streams | Only the lost head knew of their places, and gateways set `lost_ring` only for tenants with no limits | They set it for all. A head treats such a stream as one that it had cut, so it gets the tenant's next free place |
-| `waiting-duplicate-takes-a-cut-streams-place.py` | A second sending of the same key waited at the head with no token | A head kept no place for a request that had any session, even one that it could not hand over | Only a stream that can be handed over counts, or one that has itself come back |
+| `waiting-duplicate-takes-a-cut-streams-place.py` | A second sending of the same key waited at the head with no token | A head kept no place for a request that had any session, even one that it could not hand over | Only a stream that can be handed over counts, or one that has itself come back. That alone did not pass the script: the resume must also keep its turn if the other begins while it waits |
 | `resumed-stream-is-refused-while-no-ring-is-up.py` | New prompts had filled the gateway's backlog in a pause of the only ring | The backlog took a resume for a new request | It does not refuse one whose event id has its ring's mark |
 
 **Cost.** Repeats of one valid event id can wait at a gateway beyond the backlog's bound, as far as their tenant's connections and memory allow. A head of 0.14.0 still refuses a limited tenant's stream.

@@ -30,6 +30,9 @@ class Cuts:
     def __contains__(self, request: bytes) -> bool:
         return request in self._until
 
+    def asks(self, request: bytes) -> bool:
+        return any(request in asked for asked in self._asking.values())
+
     def add(self, request: bytes, served_s: float) -> None:
         self._until.pop(request, None)
         self._until[request] = served_s + HOLD_S

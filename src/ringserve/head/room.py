@@ -101,7 +101,7 @@ class Room:
             return False
         rows = len(session.tokens)
         growth = max(0, self.forecast.curve(session)[0].max() - rows)
-        expected = tenant.blocks * BLOCK_ROWS + rows + growth * (len(tenant.started) + 1)
+        expected: float = tenant.blocks * BLOCK_ROWS + rows + growth * (len(tenant.started) + 1)
         if at_once:  # The tenant's waiting sessions will start before it, but some may also end.
             everything = tenant.tokens + rows + growth * (tenant.sessions + 1)
             expected = min(everything, expected + at_once * (rows + growth))

@@ -151,11 +151,15 @@ class Service:
 
     def _is_back(self, request: Open) -> bool:
         if request.lost_ring and not request.generated:  # Its place was lost with that ring.
-            return not self.holding.is_running(request.request)
+            return not self._has_a_place(request.request)
         return request.transcript is not None and self.keeps_place(request.request)
 
     def keeps_place(self, request: bytes) -> bool:
-        return request in self.cuts and not self.holding.is_running(request)
+        return request in self.cuts and not self._has_a_place(request)
+
+    def _has_a_place(self, request: bytes) -> bool:
+        """A stream that awaits a seat keeps its turn, even if another sending begins meanwhile."""
+        return self.holding.is_running(request) and not self.cuts.asks(request)
 
     def _refuse(self, session: Session, retry_after_s: float) -> None:
         self.totals.refused += session.request.purpose == "client" and not session.is_flex
