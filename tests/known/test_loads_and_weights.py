@@ -6,7 +6,6 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from ringserve.backends.folder import WEIGHTS
-from ringserve.head.tier.index import Index
 from ringserve.loader.rollout import copies
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.values import PlanError
@@ -91,17 +90,6 @@ def test_a_rollback_s_weights_are_copied_however_long_the_lists_of_tensors_are(m
     given(isinstance(world.ask(op.Replace("h2", "h3")), op.Done))
     lose(world, "h2")
     assert not world.lacking(roll_back(world).generation)
-
-
-@known("the least recently used prefix is the one that is needed next")
-def test_conversations_that_return_in_a_fixed_order_get_some_hits_from_a_full_cache():
-    index, hits = Index(), 0
-    index.quota = 90
-    for turn in range(100):
-        digests = [bytes([turn % 10, block] * 8) for block in range(10)]
-        hits += index.length(digests.__getitem__, 10)
-        index.extend(digests.__getitem__, 10, 0)
-    assert hits
 
 
 @known("hosts wait for the one ahead of them for as long as it sends any bytes")

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from ringserve.backends.answer import Options
+from ringserve.head.tier.index import Index
 from ringserve.head.work import Work
 from ringserve.protocol.sessions import Open
 from ringserve.rows import BLOCK_ROWS, cache_blocks
@@ -87,3 +88,34 @@ def test_the_next_turn_of_a_long_context_runs_little_python_for_each_block():
     context = caches.text(100_000)
     caches.turn(context)
     assert lines_run(lambda: caches.turn(context + caches.text(600))) < 3 * 6250
+
+
+def test_conversations_that_return_in_a_fixed_order_get_some_hits_from_a_full_cache():
+    index, hits = Index(), 0
+    index.quota = 90
+    for turn in range(100):
+        digests = [bytes([turn % 10, block] * 8) for block in range(10)]
+        hits += index.length(digests.__getitem__, 10)
+        index.extend(digests.__getitem__, 10, 0)
+    assert hits
+
+
+def in_order(caches, conversations, rounds):
+    """The share of the last round's tokens that were cached."""
+    for _ in range(rounds):
+        found = sum(map(caches.turn, conversations))
+    return found / sum(map(len, conversations))
+
+
+def test_a_tier_that_all_would_miss_keeps_what_it_has_until_the_traffic_changes():
+    caches = Caches(2200, 20 * 2080)  # Each conversation spills twice.
+    assert in_order(caches, [caches.text(2080) for _ in range(30)], 6) > 0.6
+    assert in_order(caches, [caches.text(2080) for _ in range(10)], 4) == 1
+
+
+def test_a_tier_that_keeps_what_it_has_still_makes_room_for_another_tenant():
+    index = Index()
+    index.quota = 90
+    for turn in range(100):
+        index.extend([bytes([turn % 10, block] * 8) for block in range(10)].__getitem__, 10, 0)
+    assert index.extend([bytes([99, block] * 8) for block in range(10)].__getitem__, 10, 1)

@@ -127,9 +127,9 @@ class Session(Whole):
     __slots__ = (
         "_digests", "_shared_digests", "attachment", "attempt", "began", "blocks", "borrowed_rows",
         "choice", "deadline", "ending", "entry_prefix", "expected_rows", "first_sent_at", "flags",
-        "group", "is_under_way", "lacks_room", "lane", "lender", "lent_rows", "max_tokens",
-        "most_rows", "opened_at", "priority", "progress_mark", "reached", "read_at", "rests",
-        "resumed", "returned", "sample_flags", "saved", "seat", "seats", "sent", "serial",
+        "group", "has_spilled", "is_under_way", "lacks_room", "lane", "lender", "lent_rows",
+        "max_tokens", "most_rows", "opened_at", "priority", "progress_mark", "reached", "read_at",
+        "rests", "resumed", "returned", "sample_flags", "saved", "seat", "seats", "sent", "serial",
         "shared_blocks", "silent_since", "spilled_blocks", "tenant", "token_due", "tokens",
     )  # fmt: skip
 
@@ -180,6 +180,8 @@ class Session(Whole):
         """How many of `blocks`, from the first, are in the prefix cache."""
         self.spilled_blocks = 0
         """How many of them have been offered to the host tier, or came from it."""
+        self.has_spilled = False
+        """Some have been offered since it last started."""
         self.serial = 0
         """Counts the times that the ring has given a session blocks."""
         self.borrowed_rows = 0

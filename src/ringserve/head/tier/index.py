@@ -1,8 +1,9 @@
 """Which prefixes have copies in the host tier, and in which places.
 
 The index is a radix tree of runs of blocks, so a long prefix costs the head little more than a
-short one. It holds every prefix from its first block, and evicts the least recently used leaf.
-It may be wrong, which costs only time, since stages check each block that they fetch.
+short one. It holds every prefix from its first block, and evicts the least recently used leaf,
+unless `returns` says otherwise. It may be wrong, which costs only time, since stages check each
+block that they fetch.
 """
 
 from array import array
@@ -16,6 +17,7 @@ from operator import itemgetter
 import numpy as np
 
 from ringserve.head.digests import DIGEST_BYTES
+from ringserve.head.tier.returns import Returns
 from ringserve.protocol.tier import Labels
 
 MAX_RUNS = 1 << 15
@@ -39,6 +41,8 @@ class Run:
     tenant: int
     children: dict[bytes, "Run"] = field(default_factory=dict)
     """By their first digests."""
+    offered_at: int = 0
+    """When a sequence with these blocks was last offered. See `Returns`."""
 
     @property
     def end(self) -> int:
@@ -64,6 +68,7 @@ class Index:
         """Free places that may still have memory."""
         self._dropped = array("I")
         self._never_used = 0
+        self._returns = Returns()
 
     def length(self, digests: Digests, most: int) -> int:
         """How many of a sequence's first `most` blocks have copies."""
@@ -79,20 +84,33 @@ class Index:
             run, end = run.parent, run.start
         return found
 
-    def extend(self, digests: Digests, end: int, tenant: int) -> Run | None:
-        """Find places for the first `end` blocks, as far as there is room. Return the new ones."""
+    def extend(
+        self, digests: Digests, end: int, tenant: int, *, goes_on: bool = False
+    ) -> Run | None:
+        """Find places for the first `end` blocks, as far as there is room. Return the new ones.
+
+        It `goes_on` if the same request has just offered some of them.
+        """
         parent, start = self._match(digests, end)
+        returns = self._returns
+        if not goes_on:
+            is_leaf = parent.parent and not parent.children
+            returns.came(
+                digests(start) if start < end else b"", parent.offered_at if is_leaf else None
+            )
         parent = self._split(parent, start)
-        self._touch(parent)
+        self._touch(parent, is_offered=True)
         while start < end and (self.blocks + end - start > self.quota or self._is_crowded):
             if not self._evict(parent, tenant):
                 break
-        count = min(end - start, self.quota - self.blocks)
-        if count <= 0:
+        count = max(0, min(end - start, self.quota - self.blocks))
+        if start + count < end:
+            returns.gave_up(digests(start + count), returns.now)
+        if not count:
             return None
         joined = b"".join(map(digests, range(start, start + count)))
         run = self._add(Run(parent, start, joined, self._take(count), tenant))
-        self._touch(run)
+        self._touch(run, is_offered=True)
         return run
 
     def forget(self, digests: Digests, index: int) -> None:
@@ -166,6 +184,7 @@ class Index:
         count = index - run.start
         digests, run.digests = _cut_at(run.digests, count * DIGEST_BYTES)
         front = Run(run.parent, run.start, digests, run.places[:count], run.tenant)
+        front.offered_at = run.offered_at
         run.parent.children[front.digest(front.start)] = front
         run.parent, run.start, run.places = front, index, run.places[count:]
         front.children[run.digest(index)] = run
@@ -199,10 +218,11 @@ class Index:
     def _is_crowded(self) -> bool:
         return len(self._runs) >= MAX_RUNS
 
-    def _touch(self, run: Run) -> None:
+    def _touch(self, run: Run, *, is_offered: bool = False) -> None:
         """Make a prefix the most recently used, with each run after its children."""
         while run.parent:
             self._runs.move_to_end(run)
+            run.offered_at = self._returns.now if is_offered else run.offered_at
             run = run.parent
 
     def _evict(self, spared: Run, taker: int | None) -> bool:
@@ -210,11 +230,15 @@ class Index:
         tenants = len(self.by_tenant) + (taker is not None and taker not in self.by_tenant)
         # Tenants with one short run each could otherwise keep the index full for ever.
         kept = int(KEPT_SHARE * (self.blocks if self._is_crowded else self.quota) / tenants)
+        may_wait = taker is not None and self.by_tenant[taker] >= kept and not self._is_crowded
         for _ in range(len(self._runs)):
             run = next(iter(self._runs))
             spare = self.blocks if run.tenant == taker else self.by_tenant[run.tenant] - kept
             if spare > 0 and not run.children and run is not spared:
+                if may_wait and self._returns.is_yet_to_return(run.offered_at):
+                    return False
                 self._split(run, max(run.start, run.end - spare))
+                self._returns.gave_up(run.digest(run.start), run.offered_at)
                 self._cut([run])
                 return True
             self._runs.move_to_end(run)  # So that the next eviction need not pass it again.

@@ -104,7 +104,8 @@ class Mover:
         if not (self.index.quota and self._may_order) or session.request.flex:
             return
         tenant = tenant_id(session.request.tenant)
-        if run := self.index.extend(session.digest, session.shared_blocks, tenant):
+        goes_on, session.has_spilled = session.has_spilled, True
+        if run := self.index.extend(session.digest, session.shared_blocks, tenant, goes_on=goes_on):
             self._serial = (self._serial + 1) % 2**32
             piece = Piece(session, run.start, run.end)
             moves = _moves(piece, run.places, self._serial, tenant)
@@ -116,7 +117,7 @@ class Mover:
         """Bring back what follows the cached prefix of a session that has just got its blocks."""
         start, most = session.shared_blocks, session.reusable_rows // BLOCK_ROWS
         places = self.index.places(session.digest, start, most)
-        session.spilled_blocks = start + len(places)
+        session.spilled_blocks, session.has_spilled = start + len(places), False
         if places:
             piece = Piece(session, start, session.spilled_blocks)
             moves = _moves(piece, places, session.serial)
