@@ -3,6 +3,7 @@
 import json
 import re
 from binascii import crc_hqx
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
@@ -21,10 +22,20 @@ from ringserve.gateway.api.streams import EventIds, parse_event_id
 from ringserve.gateway.api.thinking import Thinking
 from ringserve.gateway.api.tool_calls import Calling
 from ringserve.gateway.arrivals import resuming
+from ringserve.gateway.grants import Grant
 from ringserve.gateway.instructions import Begin, Placed, Text
 from ringserve.gateway.reply import Reply
 from ringserve.gateway.requests import Arrival
-from ringserve.protocol.sessions import Cancel, Confirm, Ended, Held, Resume, tokens_of, transcribed
+from ringserve.protocol.sessions import (
+    Cancel,
+    Confirm,
+    Ended,
+    Held,
+    Resume,
+    Share,
+    tokens_of,
+    transcribed,
+)
 from ringserve.protocol.usage import Delivery
 from tests.gateway.rig import DRAINING, SERVING, WAITING, Client, Rig, load
 from tests.gateway.wire import said
@@ -330,3 +341,29 @@ def test_a_head_whose_link_has_closed_is_not_asked_for_a_stream(broken):
     other.core.heard_horizon(0)
     other.call("head_lost", ring.ring)
     assert other.send(broken.events[1][0]).opens and not other.sent[Resume]
+
+
+def test_a_limited_tenant_s_stream_that_lost_its_ring_with_its_gateway_waits_for_a_place(
+    monkeypatch,
+):
+    limited = partial(Arrival, credential=lambda: Grant(share=Share(sessions=1)))
+    monkeypatch.setitem(globals(), "Arrival", limited)
+    other = resumed_after_a_loss(Gateway(seed=0).send().run([b" a", b" b"], end=False))
+    other.wait(0.75)
+    for _ in range(8):
+        opened = other.opens[-1]
+        assert opened.lost_ring and opened.share.sessions == 1
+        other.hear(Ended(opened.ring, opened.session, "overloaded", 1, keeps_place=True))
+        other.wait(1.5)
+    assert other.run([b" a", b" b", b" c"]).client.text == " c"
+
+
+def test_a_full_backlog_does_not_refuse_a_resumed_stream():
+    ring = load(1, a=SERVING)
+    cut, other = Gateway(ring, seed=0).send().run([b" a", b" b"], end=False), Gateway(ring)
+    other.core.heard_horizon(0)
+    other.silence(1, "a")
+    other.wait(4)
+    other.ask("x"), other.call("hung_up", 1)  # The stream has that client's number.
+    assert any(other.ask("x" * 9000).error for _ in range(500))
+    assert not other.send(cut.events[1][0]).client.error

@@ -10,5 +10,5 @@ Found by a model, as tester: `record2`. Each breaks "A stream keeps its place fo
 
 **Cost.** Repeats of one valid event id can wait at a gateway beyond the backlog's bound, as far as their tenant's connections and memory allow. A head of 0.14.0 still refuses a limited tenant's stream.
 
-**Tests.** `tests/gateway/test_places_of_resumed_streams.py`, `test_a_stream_that_lost_another_ring_gets_its_limited_tenant_s_next_place` and
+**Tests.** `test_a_limited_tenant_s_stream_that_lost_its_ring_with_its_gateway_waits_for_a_place`, `test_a_full_backlog_does_not_refuse_a_resumed_stream`, `test_a_stream_that_lost_another_ring_gets_its_limited_tenant_s_next_place` and
 `test_another_sending_with_no_token_takes_a_cut_stream_s_place_only_if_it_resumes_it`.
