@@ -405,7 +405,7 @@ and not all of those have an entry.
 - [After a recovery, a host that lost power has no gap of its own](usage/power-loss-under-a-recoverys-gap.md)
 - [A look at a later period made a complete one short](usage/a-look-at-a-later-period-moved-rows.md)
 - [The advice for an incomplete report led nowhere](usage/advice-named-a-gap-that-cannot-be-accepted.md)
-- [After the loss of every copy, bills can change, come twice or lack a name (one part fixed)](usage/bills-after-the-loss-of-every-copy.md)
+- [After the loss of every copy, bills can change, come twice or lack a name (narrowed)](usage/bills-after-the-loss-of-every-copy.md)
 - [On a busy cluster, a clock that went back by a minute made no gap](usage/busy-cluster-hid-a-clock-step.md)
 - [A generation that was loaded under a fast clock lost its name and its gaps](usage/fast-clock-left-a-generation-nameless.md)
 - [The manual's formula for rows was wrong for scoring with several choices](usage/formula-for-scoring-with-choices.md)
@@ -418,6 +418,9 @@ and not all of those have an entry.
 - [A resend moved a billed request to the flex tier](usage/resend-moved-a-bill-to-flex.md)
 - [A resumed list of prompts had repeats that ran only once](usage/resumed-list-lost-its-cached-counts.md)
 - [A killed node lost its newest counts with its /dev/shm (fixed for hosts, and narrowed for gateways)](usage/running-rows-were-lost-with-shared-memory.md)
+- [After going back to 0.14.0, a crashed run's folder was never removed](usage/folder-outlived-going-back.md)
+- [The ledger's process crashed as its loader's turn ended](usage/ledger-crashed-as-its-turn-ended.md)
+- [`usage --by request` lists one request under two names (documented)](usage/one-request-under-two-names.md)
 - [Under a slow clock, a final period had not ended](usage/slow-clock-called-a-final-period-unfinished.md)
 - [A day that had not ended was exported as complete](usage/unfinished-day-was-complete.md)
 - [Flex work that waited in its gateway was never billed](usage/waiting-flex-work-never-billed.md)

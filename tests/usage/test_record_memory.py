@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from ringserve.protocol.usage import RANGE, Entry
+from ringserve.protocol.usage import RANGE, Booked, Entry
 from ringserve.usage import log, record, record_copy, roster
 from ringserve.usage.record import Label, Record, reopened
 from ringserve.usage.record_reader import FIRST, new_record
@@ -170,6 +170,23 @@ def test_a_stage_waits_only_once_for_a_copy_that_has_stalled(tmp_path, memory, m
         monkeypatch.setattr(record, "COPY_WAIT_S", 3600)
     assert reader.unlogged(FIRST)
     scribe.close()
+
+
+def test_what_an_earlier_release_does_not_delete_goes_after_the_next_upgrade(tmp_path, memory):
+    killed = Scribe(tmp_path, "agent", "h6", 1, disk := log.Disk(memory=memory))
+    killed.watch(NOW, new_record(killed.roster, Label(ring_id("solo"), 11)))
+    killed.close()
+    closed = killed.log.own_folder.rename(killed.log.own_folder.with_suffix(""))
+    (closed / "unlogged").touch()
+    for segment in closed.glob("*.segment"):
+        os.utime(segment, (1, 1))
+    (copy,) = closed.parent.glob("copy-*")
+    later = Scribe(tmp_path, "agent", "h6", 2, disk)
+    later.take(Booked(later.log.ends))
+    later.checkpoint(NOW + 1, 0, [])
+    later.confirm(later.log.sync())
+    later.close()
+    assert not closed.exists() and not copy.exists()
 
 
 def test_what_has_been_logged_leaves_the_copy(tell, tmp_path, monkeypatch):
