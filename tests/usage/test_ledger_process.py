@@ -3,12 +3,16 @@
 import asyncio
 import time
 from contextlib import closing
+from types import SimpleNamespace
+
+import pytest
 
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive, title
-from ringserve.usage import service
-from ringserve.usage.ledger import Ledger
+from ringserve.usage import process, service
+from ringserve.usage.ledger import Journaled, Ledger
+from ringserve.usage.view import LoaderView, Word
 from tests.faults.scenario import Scenario, completion
 from tests.usage.world import answered, until
 
@@ -116,3 +120,20 @@ def test_a_loader_whose_ledger_file_is_deleted_rebuilds_it_and_loses_no_row(clus
         wait_for(lambda: not cluster.run("usage", check=False).returncode, "a report")
         assert "halted" not in cluster.problems()
         run.assert_exact_usage(layers=2)
+
+
+@pytest.mark.parametrize("iterations", range(1, 7))
+def test_a_turn_that_ends_as_the_ledger_shows_life_ends_no_process(monkeypatch, iterations):
+    async def end_a_turn():
+        word = Word(True, False, 0, 0, 0, False, Journaled({}))
+        view = LoaderView(word, lambda _: asyncio.get_running_loop().call_soon(view.hear, word))
+        async with asyncio.TaskGroup() as tasks:
+            spell = process._Spell(SimpleNamespace(db=None, history=None), view, tasks)
+            for _ in range(iterations):
+                await asyncio.sleep(0)
+            await spell.end()
+        return spell._running.cancelled()
+
+    monkeypatch.setattr(service, "TICK_S", 0)
+    monkeypatch.setattr(service.LedgerService, "_keep_booking", lambda _: asyncio.Event().wait())
+    assert asyncio.run(end_a_turn())

@@ -247,10 +247,10 @@ class _Spell:
 
     async def end(self) -> None:
         self._running.cancel()
-        self.view.end()
         for link in self._links:
             link.abort()
         await asyncio.wait([self._running])
+        self.view.end()  # Any sooner, a task of the service could fail before it is cancelled.
 
 
 class _Ledger:
