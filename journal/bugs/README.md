@@ -411,7 +411,7 @@ and not all of those have an entry.
 - [The manual's formula for rows was wrong for scoring with several choices](usage/formula-for-scoring-with-choices.md)
 - [The gap of a full /dev/shm ended while its sessions still went unrecorded](usage/full-shm-gap-ended-too-early.md)
 - [A large entry made a hole in a healthy log](usage/large-entry-tore-the-log.md)
-- [A log that comes over 35 days after its gap was accepted is not billed (open)](usage/log-after-35-days.md)
+- [A log that comes over 35 days after its gap was accepted is not billed (narrowed)](usage/log-after-35-days.md)
 - [What the ledger heard of a lost commit outranked the journal](usage/lost-commit-outranked-the-journal.md)
 - [Rows that no log had were billed as cached](usage/lost-rows-billed-as-cached.md)
 - [A paused loader forgot which streams were running](usage/paused-loader-forgot-running-streams.md)

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.proof.simulator.ledger_store import InMemory
-from ringserve.usage import log, stream_copy
+from ringserve.usage import log, spared, stream_copy
 from tests.known.marks import given, known
 from tests.usage.books import Books, ended
 from tests.usage.conftest import story  # noqa: F401
@@ -47,8 +47,9 @@ def test_a_request_that_ran_across_an_export_is_billed_once_after_a_recovery(boo
     assert books.bill(since=end) == [(0, 1, 1)]
 
 
-@known("the details that would tell it from a repeat are kept for 35 days")
-def test_a_log_that_comes_36_days_after_its_gap_was_accepted_is_billed(books):
+@known("a bounded ledger cannot keep the details that would tell it from a repeat")
+def test_a_log_that_comes_36_days_late_to_a_busy_ledger_is_billed(books, monkeypatch):
+    monkeypatch.setattr(spared, "MAX_OVERDUE", 0)
     books.begin("g2")
     books.silent = {"g", "h6"}
     books.send(1)
@@ -56,6 +57,7 @@ def test_a_log_that_comes_36_days_after_its_gap_was_accepted_is_billed(books):
     books.checkpoint(60)
     books.accept_all()
     books.checkpoint(36 * 86_400)
+    books.expire()
     books.expire()
     books.silent.clear()
     books.checkpoint(1)

@@ -11,6 +11,7 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.lease import LEASE_S
 from ringserve.protocol.usage import Closed
+from ringserve.usage import spared
 from tests.usage.bills import RING, ask, assert_billed
 from tests.usage.books import NOW, Books, ended
 from tests.usage.model import part
@@ -51,10 +52,39 @@ def test_a_log_that_comes_after_its_details_have_expired_is_billed_once(books):
     assert books.size("spared") == books.size("absences") == 0
 
 
-def test_details_are_not_set_aside_for_ever():
+@pytest.mark.parametrize("limit", ["its own", "the operator's"])
+def test_details_are_not_set_aside_for_ever(monkeypatch, limit):
     write_off_a_machine(books := Books(InMemory()))
+    if limit == "its own":
+        monkeypatch.setattr(spared, "MAX_OVERDUE", 1)
+    else:
+        books.ledger.keep(1)
     books.pass_days(27)
     assert books.size("spared") == 0
+
+
+def test_a_log_that_comes_36_days_after_its_gap_was_accepted_is_billed(books):
+    books.begin("g2")
+    books.silent = {"g", "h6"}
+    books.send(1)
+    books.deliver(ended(2, "completed", "other"), node="g2")
+    books.checkpoint(60)
+    books.accept_all()
+    books.checkpoint(36 * 86_400)
+    books.expire()
+    books.silent.clear()
+    books.checkpoint(1)
+    assert books.bill() == [(10, 3, 1)]
+
+
+def test_a_log_that_comes_a_year_late_is_billed_once_while_few_details_are_set_aside():
+    write_off_a_machine(books := Books(InMemory()))
+    books.pass_days(40)
+    assert not unheard(books, books.now - 5), "a host is listed for 35 days at most"
+    books.pass_days(325)
+    books.silent.clear()
+    books.checkpoint(1)
+    assert (books.bill(), books.gaps()) == ([(30, 9, 3)], "")
 
 
 def drop_from_the_journal(books, node):

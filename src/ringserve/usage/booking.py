@@ -388,7 +388,8 @@ class Booking:
         aged = [key for key in keys if self._news[key].born <= self._expired]
         absences = spared.absences(db)
         # A row does not say when its request was born.
-        aside = spared.read(db, keys if absences else aged)
+        is_recent = any(self._expired < bound + spared.AWAITED_S for _, bound in absences)
+        aside = spared.read(db, keys if is_recent else aged)
         filed: list[tuple[object, ...]] = []
         grown: list[tuple[object, ...]] = []
         for key in keys:

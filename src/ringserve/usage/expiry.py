@@ -15,6 +15,7 @@ from ringserve.protocol.usage import NEVER, RESEND_S, SKEW_S
 from ringserve.system.sql import Database
 from ringserve.usage import gaps, spared
 from ringserve.usage.runs import awaited
+from ringserve.usage.spared import AWAITED_S
 from ringserve.usage.tables import DAY_S, LONG_S, Head, update
 
 RETENTION_S = 7 * DAY_S
@@ -22,8 +23,6 @@ MAX_REQUESTS = 30_000_000
 """Past this many, or the operator's own number, the horizon moves up before its time."""
 MIN_RETENTION_S = RESEND_S + LONG_S
 """No details go sooner."""
-AWAITED_S = 35 * DAY_S
-"""A silent run delays expiry for this long, which is how long a node keeps its log."""
 MAX_STEP = 5_000_000
 """The most requests that the horizon passes at once, since the store has to count them."""
 AT_ONCE = 2000
@@ -35,7 +34,7 @@ def advance(db: Database, head: Head, now: float, running_since: float = NEVER) 
     A stream that has been `running_since` must stay open to resuming, whatever the excess.
     """
     was = head
-    spared.end_absences(db, head, now - AWAITED_S)
+    spared.end_absences(db, head, now, _most_kept(db))
     if head.confirmed_at > now + SKEW_S or head.horizon > max(now, head.expired):
         head = head._replace(horizon=0, confirmed=0, confirmed_at=0, cleared=0)  # A faster clock's.
     # A dead run's whole log is booked: the next run on its disk sends it before it says so.
@@ -63,9 +62,12 @@ def at_start(db: Database, head: Head, now: float) -> float:
     return head.horizon if 0 < head.horizon <= now else advance(db, head, now)
 
 
+def _most_kept(db: Database) -> int:
+    return int((db.execute("SELECT requests FROM usage_limits") or [(MAX_REQUESTS,)])[0][0])
+
+
 def _past_the_excess(db: Database, head: Head) -> float:
-    limits = db.execute("SELECT requests FROM usage_limits") or [(MAX_REQUESTS,)]
-    if (excess := head.requests - limits[0][0]) <= 0:
+    if (excess := head.requests - _most_kept(db)) <= 0:
         return 0
     sql = "SELECT began FROM usage_requests ORDER BY began LIMIT 1 OFFSET ?"
     rows = db.execute(sql, (min(excess, MAX_STEP) - 1,))

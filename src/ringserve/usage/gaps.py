@@ -38,12 +38,13 @@ def _unheard(db: Database, closed: float, until: float) -> dict[str, Gap]:
 
     Such a run may only be cut off. Its gap is stored as time is closed, and so only ever grows.
     """
-    bounds = dict(db.execute("SELECT run, MAX(bound) FROM usage_absences GROUP BY run"))
+    sql = "SELECT run, MAX(bound), MAX(until) FROM usage_absences GROUP BY run"
+    bounds = {run: (bound, at + spared.AWAITED_S) for run, bound, at in db.execute(sql)}
     stored = [gap for gap in losses(db) if gap.cause.endswith(UNHEARD)] if bounds else []
     found: dict[str, Gap] = {}
     for number, account in read_accounts(db, bounds).items():
         is_bounded = account.run.role == "gateway" or account.stands_in
-        end = min(until, bounds[number]) if is_bounded else until
+        end = min(until, *bounds[number]) if is_bounded else min(until, bounds[number][1])
         if span := account.after_write_off(closed, end):
             cause = f"{account.node} {UNHEARD}"
             new = make_gap((number, cause, span.since), cause, span.since, span.until)

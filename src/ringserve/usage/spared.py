@@ -2,8 +2,9 @@
 
 Accepting a run's gap does not show that it has stopped, so it begins an *absence*. A host can work
 until it has left its rings, and a gateway until its lease ends. Requests born before then keep
-their details until its log has come, or is too old to. A late fact is thus either added to its
-request's details, or is the first of a request. Use this inside a `transaction`.
+their details until its log has come. A late fact is thus either added to its request's details,
+or is the first of a request. A destroyed machine never returns, so after `AWAITED_S` an absence
+lasts only while few details are set aside. Use this inside a `transaction`.
 """
 
 import math
@@ -13,7 +14,12 @@ from ringserve.protocol.lease import LEASE_S
 from ringserve.protocol.usage import NEVER, Gap
 from ringserve.system.sql import Database
 from ringserve.usage.runs import Account, read_accounts
-from ringserve.usage.tables import LONG_S, Head, decode_request
+from ringserve.usage.tables import DAY_S, LONG_S, Head, decode_request
+
+AWAITED_S = 35 * DAY_S
+"""A silent run delays expiry for this long, and a written-off one is taken to work no longer."""
+MAX_OVERDUE = 1_000_000
+"""Requests that may stay set aside after that, or fewer if the operator keeps fewer."""
 
 Key = tuple[bytes, int]
 """Request and generation."""
@@ -33,7 +39,8 @@ def _bound(account: Account, until: float) -> float:
 
 def extend_absences(db: Database, head: Head, journaled: Mapping[int, Account], now: float) -> None:
     """Extend the absences of runs that the journal still has, since they may be working."""
-    for row, run, bound in db.execute("SELECT rowid, run, bound FROM usage_absences"):
+    sql = "SELECT rowid, run, bound FROM usage_absences WHERE until >= ?"
+    for row, run, bound in db.execute(sql, (now - AWAITED_S,)):
         account = journaled.get(run)
         if account and account.written_off_at and head.expired < bound:
             later = _bound(account, min(now, account.run.idle_since))
@@ -66,13 +73,16 @@ def read(db: Database, keys: Iterable[Key]) -> dict[Key, bytes]:
     return {(row[0], row[1]): row[2] for row in db.among(sql, (key[0] for key in keys))}
 
 
-def end_absences(db: Database, head: Head, too_old: float) -> None:
+def end_absences(db: Database, head: Head, now: float, most_kept: int) -> None:
     rows = db.execute("SELECT run, until FROM usage_absences")
     accounts = read_accounts(db, (run for run, _ in rows))
+    too_old, most = now - AWAITED_S, min(MAX_OVERDUE, most_kept)
+    sql = "SELECT 1 FROM usage_spared LIMIT 1 OFFSET ?"
+    is_full = any(until < too_old for _, until in rows) and db.execute(sql, (most,))
     for run, until in rows:
         account = accounts[run]
         is_back = not account.written_off_at and account.through >= max(until, head.horizon)
-        if account.whole or account.is_dead or is_back or until < too_old:
+        if account.whole or account.is_dead or is_back or (is_full and until < too_old):
             db.execute("DELETE FROM usage_absences WHERE run = ? AND until = ?", (run, until))
 
 
