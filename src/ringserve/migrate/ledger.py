@@ -19,9 +19,9 @@ from ringserve.protocol.usage import NEVER, Gap
 from ringserve.rows import tenant_id
 from ringserve.system.errors import RingserveError
 from ringserve.usage.earlier.exports import NEW_LEDGER, UNPROVEN
-from ringserve.usage.expiry import AWAITED_S
 from ringserve.usage.history import FIRST, FORMAT, LAST, Changes
 from ringserve.usage.runs import Account, decode_account, gap_id
+from ringserve.usage.spared import AWAITED_S
 from ringserve.usage.tables import Head, stamp
 
 ROWS_AT_ONCE = 20_000
