@@ -1,8 +1,10 @@
 """Runs this release on the cluster folders that earlier ones wrote. See `write.py`."""
 
 import json
+import os
 import subprocess
 import tarfile
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -15,11 +17,27 @@ from tests.migrate.write import API_KEYS
 RELEASES = ["0.5.0", "0.6.0", "325b3d3", "0.7.0", "c23142a", "0.8.0", "0.10.0"]
 NODES = "h1", "h2", "h3", "h4", "h5", "gw1", "gw2"
 IN_POSTGRES = ["0.7.0-postgres", "0.8.0-patroni", "0.10.0-patroni"]
+CLOCK_SHIFT = "TEST_CLOCK_SHIFT_S"
+
+
+def now():
+    """The Unix time by the clock of the test's processes."""
+    return time.time() + float(os.environ.get(CLOCK_SHIFT, 0))
+
+
+def _packed(release):
+    return tarfile.open(Path(__file__).with_name("written") / f"{release}.tar.xz")
+
+
+def stopped_at(release):
+    with _packed(release) as packed:
+        [seen] = (each for each in packed if Path(each.name) == Path("seen.json"))
+        return json.load(packed.extractfile(seen))["at"]
 
 
 def unpack(release, root):
     """Return what the release's clients and operators were told."""
-    with tarfile.open(Path(__file__).with_name("written") / f"{release}.tar.xz") as packed:
+    with _packed(release) as packed:
         packed.extractall(root, filter="data")
     return json.loads((root / "seen.json").read_text())
 

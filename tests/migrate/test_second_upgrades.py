@@ -3,7 +3,6 @@
 import shutil
 import sqlite3
 import sys
-import time
 from contextlib import closing
 from pathlib import Path
 
@@ -28,13 +27,13 @@ import ringserve.__main__
 
 def recover_old_store(folder):
     """Add the entries that 0.10.0's `recover` writes."""
-    recovery = {"type": "Recovery", "at": time.time(), "gateways": ["gw1", "gw2"], "agents": []}
+    recovery = {"type": "Recovery", "at": folders.now(), "gateways": ["gw1", "gw2"], "agents": []}
     with closing(sqlite3.connect(folder / "journal.sqlite")) as database, database:
         [(last,)] = database.execute("SELECT MAX(sequence) FROM journal")
         [(term,)] = database.execute("UPDATE leader SET term = ? RETURNING term", [2**51])
         began = {"type": "TermBegan", "loader": "loader", "term": term}
         for sequence, record in enumerate([recovery, began], last + 1):
-            entry = {"sequence": sequence, "at": time.time(), "record": record}
+            entry = {"sequence": sequence, "at": folders.now(), "record": record}
             row = sequence, msgspec.msgpack.encode(entry)
             database.execute("INSERT INTO journal (sequence, entry) VALUES (?, ?)", row)
 
