@@ -234,6 +234,17 @@ def test_a_lost_ring_excuses_no_request_that_began_later_or_was_collected_before
     assert missing(30, earlier=report(20))
 
 
+def test_a_lost_ring_excuses_no_request_that_is_known_to_have_been_on_another(honest):
+    def missing(*rings):
+        wipes = {host: Fault(20, 40, "wipe", "agent", host) for host in ("h1", "h2")}
+        sent = {k: replace(v, rings=rings) for k, v in honest.items() if isinstance(v, Exchange)}
+        lacking = {"usage": report(52, new=(0, 0), complete=False)}
+        return (5, "rows missing") in rules(honest | sent | wipes | lacking)
+
+    assert missing("other")
+    assert not (missing() or missing(RINGS[0].name) or missing("other", RINGS[0].name))
+
+
 def test_the_disks_in_reach_are_those_of_a_ring_s_hosts_after_its_moves(honest):
     def missing(*lists, wiped="h2"):
         events = honest | dict(enumerate(lists)) | {"wipe": Fault(20, 21, "wipe", "agent", wiped)}

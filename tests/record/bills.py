@@ -72,8 +72,7 @@ def _bill(r, line, own):
     # Only a gateway knows what it sent. Rows are known to each host that they passed.
     may_lack_tokens = any(not each.startswith("host") for each in lost)
     seen = r.hosts_seen[call["generation"]]
-    listed = r.hosts[call["generation"]]
-    hosts = listed or {f"host {name}" for name in seen}
+    hosts = r.hosts[call["generation"]] or {f"host {name}" for name in seen}
     may_lack_rows = "the store" in lost or (lost and len(lost & hosts) >= min(2, len(hosts)))
     got = max(sum(text.count(" ") for text in each["texts"].values()) for each in own)
     got *= body["model"] != "experts" and not body.get("echo") and not may_lack_tokens
@@ -81,10 +80,7 @@ def _bill(r, line, own):
     r.check(fits, "5: bill", call, line, got, count)
     if line["prompt_tokens"] or not may_lack_tokens:
         owner = line["tenant"], line["model"]
-        # Only the store and a generation's hosts know its model's name.
-        is_unnamed = "the store" in lost and not listed and seen <= r.lost_nodes
-        models = {body["model"], *[f"#{call['generation']}"] * is_unnamed}
-        r.check(owner[0] == call["tenant"] and owner[1] in models, "5: another's bill", call, line)
+        r.check(owner == (call["tenant"], body["model"]), "5: another's bill", call, line)
     ahead = body["max_tokens"] * choices if body["stop"] else count
     unread = choices if body["max_tokens"] else len(body["prompts"])
     r.check(line["rows"] <= prompt + ahead - unread, "5: too many rows", call, line)
@@ -136,7 +132,7 @@ def _stages(r, report, least, first):
 def requests(r):
     lines, sends, least, first = _lines(r), defaultdict(list), Counter(), Counter()
     stages = r.last("usage", "--by", "stage")
-    r.hosts, r.hosts_seen, r.lost_nodes = defaultdict(set), _hosts_seen(r), _lost_nodes(r)
+    r.hosts, r.hosts_seen = defaultdict(set), _hosts_seen(r)
     for stage in stages["stages"]:
         r.hosts[stage["generation"]].add(f"host {stage['host']}")
     for call in r.answered:

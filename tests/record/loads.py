@@ -6,6 +6,9 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 STALE_S = 10
+SICK_S = 60
+"""A host may give way for this long after a fault of its own."""
+SOUND_HOST = "a sound host gave way"
 OVER = ("retired", "failed")
 MEASURED = {"latency_missed", "requests_refused", "streams_cut", "link_slow"}
 """These tell of the last few seconds. The run expects them to pass once its clients have ended."""
@@ -102,7 +105,9 @@ def problems(r):
     busy = {stage["host"] for stage in status["stages"]}
     for move in [e for e in r.last("history").get("events", []) if e["action"] == "move"]:
         if any(command["began"] < move["at"] for command in r.did("last")):
-            busy |= set(re.findall(r"from (\S+) to", move["detail"]))
+            for host in re.findall(r"from (\S+) to", move["detail"]):
+                busy.add(host)
+                r.require(r.met(move["at"] - SICK_S, move["at"], host), SOUND_HOST, move)
     plans = [_plan(r, command) for command in _changes(r) if command["kind"] == "last"]
     lists = [ring["standby"] for plan in plans for ring in plan["rings"] if ring["standby"]]
     kinds = Counter(each["kind"] for each in status["problems"] if each["kind"] not in MEASURED)

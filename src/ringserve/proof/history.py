@@ -74,6 +74,8 @@ class Exchange(Struct, frozen=True, tag=True):
     error: str = ""
     """The error's code, or what broke."""
     retry_after: bool = False
+    rings: tuple[str, ...] = ()
+    """The rings that its request had been sent to. Only the simulator can tell."""
 
     @property
     def text(self) -> str:

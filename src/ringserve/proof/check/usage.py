@@ -105,7 +105,8 @@ def _on_some_disk(
 
     Every host of a ring records a delivered token's rows, so only the loss of all their disks, or
     of the ledger's, can lose them. A disk counts only if it was lost after the request began, and
-    before a complete report had collected its rows. A client cannot tell which ring it was on.
+    before a complete report had collected its rows. Any ring counts if the history does not say
+    which ones the request was on.
     """
     load = facts.first_load.get(generation)
     losses = [fault for fault in facts.faults if fault.kind in DISK_LOSSES]
@@ -119,9 +120,10 @@ def _on_some_disk(
         later = (each.ended_at + skew_s for each in collections if each.at > end + skew_s)
         safe_at = min([end + REPORTED_S, *later])
         lost = {fault.name for fault in losses if start - skew_s < fault.at < safe_at}
-        rings = [set(ring.hosts) for ring in load.rings] if load else []
-        rings += [hosts for since, until, hosts in listed if since <= end and start < until]
-        everywhere = any(lost >= hosts for hosts in rings)
+        rings = [(ring.name, set(ring.hosts)) for ring in load.rings] if load else []
+        rings += [(name, on) for since, until, name, on in listed if since <= end and start < until]
+        used = {name for exchange in share.request for name in exchange.rings}
+        everywhere = any(lost >= hosts for name, hosts in rings if name in used or not used)
         return not everywhere and not facts.store_lost(start, report.ended_at)
 
     return [share for share in shares if kept(share)]
@@ -129,13 +131,13 @@ def _on_some_disk(
 
 def _listed_hosts(
     facts: Facts, generation: int, rings: Sequence[Ring]
-) -> Iterator[tuple[float, float, set[str]]]:
-    """Each span in which a ring had all its stages, and their hosts, which a move changes."""
+) -> Iterator[tuple[float, float, str, set[str]]]:
+    """Each span in which a ring had all its stages, its name, and the hosts that they were on."""
     lists = [each for each in facts.lists if each.hosts is None]
     for (listing, later), ring in product(pairwise(lists), rings):
         own = [s for s in listing.stages if (s.generation, s.ring) == (generation, ring.name)]
         if len({stage.index for stage in own}) == len(ring.stages):
-            yield listing.at, later.at, {stage.host for stage in own}
+            yield listing.at, later.at, ring.name, {stage.host for stage in own}
 
 
 def _shares(facts: Facts, generation: int) -> list[_Share]:

@@ -55,7 +55,7 @@ class Cluster:
             self.start_agent(name, name, Disk())
         self.operator = Operator(site, list(self.agents))
         self.lost_unloads: set[UnloadCommand] = set()
-        self.store.on_write.append(self._find_unload)
+        self.store.on_write += self._find_unload, self.operator.note_amendment
         self.store.on_asked.append(self._note_delays)
         self.store.on_handed.append(self._end_delay)
 

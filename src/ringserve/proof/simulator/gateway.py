@@ -36,7 +36,7 @@ from ringserve.protocol.control import (
     Verified,
     Verify,
 )
-from ringserve.protocol.fence import RingId
+from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.memo import Memos
 from ringserve.protocol.sessions import Ended, HeadToGateway, Held, Open
@@ -162,6 +162,7 @@ class Gateway(Process):
     def _end(self, client: int, outcome: Outcome, failure: do.Fail | None = None) -> None:
         call = self.calls.pop(client)
         error = failure and failure.error
+        rings = self._site.sent_to.get(call.heading.id.request, ()) if call.heading else ()
         exchange = Exchange(
             call.at,
             self.world.now,
@@ -175,6 +176,7 @@ class Gateway(Process):
             call.key,
             error.code if error else "",
             bool(error and error.retry_after_s),
+            tuple(sorted(rings)),
         )
         self.world.history.append(exchange)
         if outcome == "complete" and exchange.generation and "messages" in call.body:
@@ -266,6 +268,10 @@ class Gateway(Process):
             self.world.reached["stream went on from its copy"] += bool(took_copy)
             self.world.reached["several choices resumed"] += bool(order.heading.several)
 
+    def _note_open(self, order: Open) -> None:
+        self._site.sent_to.setdefault(order.request, set()).add(written_name(order.ring.ring))
+        self.world.reached["several choices replayed"] += bool(order.choices and order.generated)
+
     def _feed(self, event: Callable[[*Args], None], *args: *Args) -> None:
         """Give the core an event, and carry out its instructions."""
         requests = self.core.roster.requests.values() if self._site.keys.vary else ()
@@ -292,8 +298,8 @@ class Gateway(Process):
                 case do.Fail(client):
                     self._end(client, "error" if self.calls[client].heading else "refused", order)
                 case do.ToHead(host, message) if host in self._heads:
-                    if isinstance(message, Open) and message.choices and message.generated:
-                        self.world.reached["several choices replayed"] += 1
+                    if isinstance(message, Open):
+                        self._note_open(message)
                     self._heads[host].send(message)
                 case do.Drain(host):
                     self.after(0.001, partial(self._drained, host))

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from ringserve.backends.interface import Pin
 from ringserve.backends.pieces import take_inventory
 from ringserve.backends.registry import backend_for
+from ringserve.loader.journal.records import Noted, Record
 from ringserve.proof.history import LoadCommand, ReplaceCommand, UnloadCommand
 from ringserve.proof.simulator.devices import CACHE_ROWS, CONTEXT_TOKENS, WIDEST_STAGE
 from ringserve.proof.simulator.network import Dialler
@@ -42,7 +43,9 @@ class Operator(Process):
         self.undrained_at: dict[str, float] = {}
         self.generations: dict[int, Plan] = {}
         self.amended: dict[int, list[Ring]] = {}
-        """For each generation that an operator has tried to amend, the rings to be added."""
+        """For each generation that an operator has amended, the rings that were added."""
+        self._amendments: dict[str, list[Ring]] = {}
+        """The rings that each amendment asks to add, by the reason that it gives."""
         self.spares: tuple[str, ...] = ()
         """Hosts that get no stages, and are the standbys of every ring."""
         self._site = site
@@ -306,6 +309,12 @@ class Operator(Process):
 
         self.insist(say.Undrain((host,)), ended)
 
+    def note_amendment(self, record: Record) -> None:
+        """Only an amendment that the journal has confirmed may change a ring."""
+        if isinstance(record, Noted) and record.event.reason in self._amendments:
+            added = self._amendments[record.event.reason]
+            self.amended.setdefault(record.event.generation or 0, []).extend(added)
+
     def amend(self) -> None:
         """Take rings from a model's newest load, and add one, often under a name that it had.
 
@@ -329,8 +338,8 @@ class Operator(Process):
                 added = [self._ring(random.choice(free))] * (not kept or self.world.chance(0.6))
                 limits = replace(load.plan.limits, sessions=load.plan.limits.sessions + 1)
                 plan = replace(load.plan, rings=(*kept, *added), limits=limits)
-                self.amended.setdefault(load.generation, []).extend(added)
+                self._amendments[reason := f"amendment {len(self._amendments)}"] = added
                 amend = say.Amend(plan, load.pin, beside=True, if_generation=load.generation)
-                self.ask(amend, partial(saved, load.plan, plan))
+                self.ask(replace(amend, reason=reason), partial(saved, load.plan, plan))
 
         self.ask(say.GetLoad("newest", random.choice(self._site.names)), found)

@@ -25,6 +25,7 @@ class Rollbacks:
         self._floors: dict[tuple[str, float], dict[str, int]] = {}
         """For a gateway and a time: each model's newest rollback that it had heard to serve."""
         self._seen = 0
+        self._settled_at = 0.0
         self._forget()
         cluster.store.on_write.append(self._written)
         cluster.store.on_loss.append(self._forget)
@@ -97,7 +98,7 @@ class Rollbacks:
             case records.RingsAdded(_, rings):
                 self._world.reached["ring returned"] += any(RETURNED in r.name for r in rings)
             case records.Retired(tombstones):  # Only nodes may have told this loader of an unload.
-                uncopied = self._cluster.store.unloaded_alone | self._cluster.site.limits.uncopied
+                uncopied = self._uncopied_unloads()
                 for generation in filter(tombstones.covers_generation, sorted(uncopied)):
                     # A tombstone from before the unload may be confirmed only after it.
                     if self._cluster.store.written_at >= uncopied[generation]:
@@ -105,6 +106,12 @@ class Rollbacks:
             case records.Noted(event) if event.action == "unload" and event.generation:
                 for generation in event.generation, *self._rejected_with(event.generation):
                     self._unload(generation)
+
+    def _uncopied_unloads(self) -> dict[int, float]:
+        """Those since the cluster last settled. By then, any node had told what it remembered."""
+        told = self._cluster.site.limits.uncopied.items()
+        recent = {generation: at for generation, at in told if at >= self._settled_at}
+        return self._cluster.store.unloaded_alone | recent
 
     def _require_whole_canary(self, moved: records.RingsMoved) -> None:
         """A canary must start with enough rings, or it could fail after it has taken traffic."""
@@ -184,6 +191,8 @@ class Rollbacks:
     def judge(self) -> None:
         """Call it once the cluster has settled."""
         self._look()
+        self._settled_at = self._world.now
+        self._cluster.store.unloaded_alone.clear()
         status = self._cluster.status()
         assert status
         model = self._cluster.site.model

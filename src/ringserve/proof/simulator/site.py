@@ -45,6 +45,8 @@ class Site:
     sizes: Sizes | None = None
     """The sizes of devices and layers, or None if device memory is unlimited."""
     stages: dict[StageProcess, RingId] = field(default_factory=dict)
+    sent_to: dict[bytes, set[str]] = field(default_factory=dict)
+    """For each request, the written names of the rings on which a gateway has opened it."""
     images: dict[str, Images] = field(default_factory=dict)
     """What the newest agent on each machine holds as a standby."""
     confirmed: dict[str, Assignment | None] = field(default_factory=dict)
