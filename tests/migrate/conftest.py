@@ -24,7 +24,7 @@ def own_clock(release, age_s, monkeypatch):
 
 
 @pytest.fixture
-def only_copy(release, request):
+def only_copy(release, age_s, request):
     """Wait until no other test runs this release's cluster. Ask for it before `cluster`.
 
     Copies of a cluster share its id and its hosts' names, so their stages want the same device
