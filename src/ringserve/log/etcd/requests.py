@@ -22,6 +22,8 @@ from ringserve.system.errors import RingserveError
 REPORTS = b"synced/"
 QUICK_S = 0.4
 """A member that hangs, or waits for a leader that hangs, holds up a first attempt this long."""
+PART_S = 1.2
+"""A whole part of a large commit gets this much longer, since each attempt adds to etcd's work."""
 GIVE_UP_S = 3.0
 """A leader that commits nothing for this long has most likely been replaced."""
 RETRY_S = 0.05
@@ -80,6 +82,7 @@ class Etcd:
             steps.append({"request_delete_range": {"key": first, "range_end": end}})
         answer = self._insist(
             "kv/txn",
+            QUICK_S + PART_S * sum(map(len, change.puts.values())) / tail.PART_BYTES,
             # Safeguard: a commit replaces only the head that its writer saw
             compare=[{"key": HEAD, **is_unchanged}],
             success=steps,
@@ -92,8 +95,8 @@ class Etcd:
             raise DeposedError("another loader has taken over")
         self.head, self.cold_at = change.head, int(answer["header"]["raft_term"]) // TERMS_PER_S
 
-    def _insist(self, path: str, **request: object) -> Any:
-        began, within_s = clock.now(), QUICK_S
+    def _insist(self, path: str, first_s: float = QUICK_S, /, **request: object) -> Any:
+        began, within_s = clock.now(), first_s
         while True:
             try:
                 return self._client.ask(path, within_s, **request)
@@ -101,7 +104,7 @@ class Etcd:
                 if clock.now() - began > GIVE_UP_S:
                     raise
             time.sleep(RETRY_S)
-            within_s = max(QUICK_S, (clock.now() - began) / 2)
+            within_s = max(first_s, (clock.now() - began) / 2)
 
     def records_after(self, index: int) -> list[Record]:
         """The next page of the tail, verified. After a failure, another member is asked."""
