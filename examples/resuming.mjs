@@ -7,11 +7,22 @@ const PASSING_ERROR = /(^|\n)event: error\n[^\n]*"(gateway_stopping|stream_resum
 const isStream = (response) => response.headers.get("content-type")?.startsWith("text/event-stream");
 // Flex work gets its status line long before its body, and only a whole body is an answer.
 const settled = async (response) => (isStream(response) ? response : new Response(await response.arrayBuffer(), response));
+// A timer in ten steps, so that a pause of this process counts as one of them, and not as a gateway's silence.
+function after(ms, act) {
+  let steps = 0;
+  const timer = setInterval(() => ++steps === 10 && (clearInterval(timer), act()), ms / 10);
+  return timer;
+}
+function timeout(ms) {
+  const limit = new AbortController();
+  after(ms, () => limit.abort(new DOMException("no answer", "TimeoutError"))).unref();
+  return limit.signal;
+}
 
 export function resuming(gateways, silentMs = 10_000) {
   gateways = gateways.map((each) => each.replace(/(\/v1)?\/*$/, ""));
   let turn = 0;
-  const ask = (url) => fetch(url, { method: "HEAD", signal: AbortSignal.timeout(silentMs / 2) });
+  const ask = (url) => fetch(url, { method: "HEAD", signal: timeout(silentMs / 2) });
   const health = (gateway) => ask(`${gateway}/health`).then((it) => it.status, () => 0);
   // A gateway that is cut off from the rings still lives. Call `leave` once only others have had rings, twice in a row.
   function watchRings(gateway, leave) {
@@ -27,7 +38,7 @@ export function resuming(gateways, silentMs = 10_000) {
   function successorOf(gateway) {
     const others = gateways.filter((each) => each !== gateway);
     async function probe() {
-      const live = fetch(`${gateway}/live`, { method: "HEAD", signal: AbortSignal.timeout(2000) });
+      const live = fetch(`${gateway}/live`, { method: "HEAD", signal: timeout(2000) });
       if (await live.then(() => true, (error) => error.name !== "TimeoutError")) return;
       const healthy = others.map(async (each) => ((await health(each)) === 200 ? each : Promise.reject()));
       return Promise.any(healthy).catch(() => {});
@@ -114,7 +125,7 @@ export function resuming(gateways, silentMs = 10_000) {
         let isIdle = false, eventAt = Date.now();
         try {
           for (let rest = ""; ; ) {
-            const timer = setTimeout(() => stop.abort(new Error("the stream is silent")), silentMs);
+            const timer = after(silentMs, () => stop.abort(new Error("the stream is silent")));
             let isQuiet = true;
             const watch = setInterval(async () => {
               const next = headers.has("Last-Event-ID") && (await successorOf(response.gateway));
