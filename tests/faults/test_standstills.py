@@ -229,6 +229,26 @@ def test_a_host_s_stalled_disk_stops_no_stream(cluster, node):
         assert goes_on()
 
 
+def test_a_gateway_s_stalled_disk_stops_no_stream_and_loses_no_bill(cluster, can_freeze):
+    cluster.up(cluster.plan(ring("east", "h1 h2", 2), stand_in=PACE))
+    [node] = cluster.role("gateway")
+    cluster.wipe(node)
+    node.argv[:0] = on_its_own_disk(node.state_dir)
+    cluster.restart(node)
+    wait_for(cluster.all_joined, "the gateway to join")
+    body = {"prompt": "Hello", "max_tokens": 7, "ignore_eos": True}
+    with begun_stream(cluster) as goes_on, frozen_disk(node):
+        assert goes_on()
+        answer = httpx.post(f"{cluster.gateways[0]}/v1/completions", json=body, timeout=HANG_S)
+        assert answer.is_success and goes_on()
+
+    def billed():
+        lines = cluster.json("usage", "--by", "request")["requests"]
+        return [line["completion_tokens"] for line in lines if line["id"] == answer.json()["id"]]
+
+    wait_for(lambda: billed() == [7], "the bill")
+
+
 def test_a_stage_that_is_killed_while_its_disk_is_frozen_returns_and_loses_no_count(cluster, node):
     """The host has one gap already, for the disk that its own has replaced."""
     wait_for(lambda: answers(cluster), "the ring to answer")

@@ -156,7 +156,8 @@ def test_a_load_whose_last_phase_was_fetching_outlives_its_nodes_reports(models)
 
 
 @pytest.mark.parametrize("seed", [280879759855, 280879768525])
-def test_a_host_that_lost_power_has_a_gap_though_the_journal_forgot_its_work(models, seed):
+def test_the_seeds_that_once_hid_a_host_s_gap_pass(models, seed):
+    """Their course has since changed, so they no longer show that. `test_lost_store` does."""
     assert not simulate(seed, models).failure
 
 
