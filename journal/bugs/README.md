@@ -307,6 +307,7 @@ and not all of those have an entry.
 - [A zeroed sector in a copy of the log crashed its node at every start](store/zeroed-sector-crashes-a-node.md)
 - [A crash in mid-commit and a damaged rollback journal left a wrong cache](store/damaged-rollback-journal.md)
 - [etcd logged its own version in the middle of a test](store/etcd-logs-its-version-during-a-test.md)
+- [A slow etcd got a large commit again and again](store/large-commit-is-sent-again-and-again.md)
 
 ## Usage and bills
 
@@ -789,6 +790,7 @@ and not all of those have an entry.
 - [With a slip in `url_file`, the installers stopped every loader and succeeded](upgrades/slip-in-the-url-stops-every-loader.md)
 - [A stream that moved between the releases lost a log probability, or repeated its ids](upgrades/resumed-stream-changes-its-layout.md)
 - [0.14.0's `batch` saved errors for lines that the new command had got answered](upgrades/older-batch-saves-errors.md)
+- [The tests of stored clusters changed with the date](upgrades/tests-aged-with-their-stored-clusters.md)
 
 ## Commands
 
@@ -931,6 +933,7 @@ and not all of those have an entry.
 - [A cut within a write looked whole behind a proxy that hides cuts](clients/cut-within-a-write.md)
 - [A keyed stream that had waited 40 s ended for good with `store_unavailable`](clients/keyed-stream-ends-after-its-200.md)
 - [A `Control` kept the authority that it was made with](clients/control-reads-ca-once.md)
+- [The example for Node took its own pause for a gateway's silence](clients/node-takes-its-own-pause-for-silence.md)
 
 ## Security
 
