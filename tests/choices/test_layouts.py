@@ -16,9 +16,7 @@ BODY |= {"stream": True, "ignore_eos": True, "return_token_ids": True}
 HELD_BACK = {"logprobs": True, "stop": "##!", "logit_bias": {"2": 100}}
 """Every token is a `#`, which may begin the stop string."""
 READ_BY_0_14_0 = re.compile(rb".*\.[0-9]+(-[0-9]+-[0-9]+)?\.[0-9a-f]{4}")
-each_layout = pytest.mark.parametrize(
-    ("more", "helper"), [(HELD_BACK, b""), ({}, b"js"), ({}, b"python")]
-)
+each_layout = pytest.mark.parametrize(("more", "helper"), [(HELD_BACK, b""), ({}, b"js")])
 
 
 @pytest.fixture
@@ -72,12 +70,15 @@ def test_any_other_stream_can_move_to_0_14_0(stream, more, helper):
     assert all(READ_BY_0_14_0.fullmatch(event_id) for event_id, _ in stream(BODY | more, helper))
 
 
-def test_a_stream_for_node_s_helper_can_move_to_0_14_0_only_between_pieces(stream):
-    body = BODY | {"return_token_ids": False, "n": 2}
-    events = stream(body, b"js")
-    assert {event_id.rpartition(b".")[0].endswith(b"t") for event_id, _ in events} == {False, True}
-    for event_id, _ in events:
-        assert bool(READ_BY_0_14_0.fullmatch(event_id)) != bool(
-            streams.parse_event_id(event_id).events
-        )
-    assert resumes_after_every_event(stream, body, b"js", events)
+@pytest.mark.parametrize(("has_ids", "helper"), [(False, b"js"), (True, b"python")])
+def test_a_helper_s_stream_can_move_to_0_14_0_only_between_pieces(stream, has_ids, helper):
+    body = BODY | {"return_token_ids": has_ids, "n": 2}
+    events = stream(body, helper)
+    moves = [bool(READ_BY_0_14_0.fullmatch(event_id)) for event_id, _ in events]
+    assert moves == [not streams.parse_event_id(event_id).events for event_id, _ in events]
+    assert any(moves) and resumes_after_every_event(stream, body, helper, events)
+
+
+def test_a_first_piece_that_0_14_0_began_is_not_divided_for_python_s_helper(stream):
+    events = stream(body := BODY | {"max_tokens": 1})
+    assert resumes_after_every_event(stream, body, b"python", events)

@@ -14,5 +14,5 @@ Under Node's stream helper it had 44 ids for 40 tokens. With several choices, th
 **Tests.** `tests/choices/test_layouts.py`. The first script passes. Of the soak's 5,467 resumes, it still flags one: of two choices, the one that ended on 0.14.0 lacked the restated `message` that the other got.
 Each choice was one release's.
 
-**Cost.** Such a stream cannot move from a new gateway to one of 0.14.0, and gets a 400. That needs `return_token_ids` with a stream helper, or with `logprobs` and a stop string or hidden thinking.
-For Node's helper it also holds for a cut within one write. Marking every id with `return_token_ids` was simpler, but would have refused trainers' plain rollouts too.
+**Cost.** Such a stream cannot move from a new gateway to one of 0.14.0, and gets a 400. That needs `return_token_ids` with Node's stream helper, or with `logprobs` and a stop string or hidden thinking.
+For either helper it can also hold for a cut within one write, which used to lose the first token's text under Python's. Marking every id with `return_token_ids` was simpler, but would have refused trainers' plain rollouts too.

@@ -4,8 +4,8 @@ A resumed stream is encoded again, and what its client has is skipped. That is e
 gateways put the same things in the same events. They differ in three ways:
 
 - With `token_ids`, a log probability no longer waits for its text.
-- With `token_ids`, OpenAI's stream helpers get the ids in other chunks.
-- A choice's last piece can have one more event for Node's helper.
+- OpenAI's stream helper for Node gets all the ids in a choice's last chunk.
+- A choice's first piece can have one more event for Python's helper, and its last for Node's.
 
 An event id is marked wherever that matters, and 0.14.0 refuses such an id. If the mark is missing
 there, the id is from 0.14.0, and the stream goes on in that release's layout.
@@ -31,8 +31,8 @@ def holds_notes(ask: Ask, position: Position) -> bool:
 def layout_of(ask: Ask, helper: bytes, position: Position | None) -> Layout:
     """`helper` is the one that the request names."""
     helper = helper if ask.endpoint == "chat" else b""
-    marks: Marks = "within pieces" if helper == b"js" else "none"
-    if _hastens_notes(ask) or (ask.token_ids and helper):
+    marks: Marks = "within pieces" if helper == b"js" or (ask.token_ids and helper) else "none"
+    if _hastens_notes(ask) or (ask.token_ids and helper == b"js"):
         marks = "all"
     if position and not position.is_marked and (marks == "all" or position.events):
         return Layout(b"", "none")
