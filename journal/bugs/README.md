@@ -749,6 +749,7 @@ and not all of those have an entry.
 - [A long prompt overflowed a thread's stack](models/long-prompt-overflows-a-stack.md)
 - [A thinking budget cut a character in two](models/thinking-budget-cuts-a-character.md)
 - [A later block of thinking came back as content, even with thinking hidden](models/later-thinking-was-not-hidden.md)
+- [`check` missed an unused head inside a spare copy](models/head-inside-a-spare-copy.md)
 
 ## Upgrades
 

@@ -22,7 +22,7 @@ Only the publisher knows, and a manifest is how it says so. A source that change
 ## A head inside a spare copy
 
 A `consolidated` file names its tensors in its own way, so an unknown name there is no sign of a head. The model that serves is the one that
-`transformers` reads, and its tokens are right.
+`transformers` reads, and its tokens are right. [Counting its weights](../bugs/models/head-inside-a-spare-copy.md) later mended that case.
 
 ## A gateway that is lost with a whole old ring
 

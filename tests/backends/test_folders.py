@@ -210,6 +210,20 @@ def test_a_folder_may_hold_the_same_model_again_and_a_trainers_state(tmp_path):
     assert Reference(tmp_path).pin == plain
 
 
+@pytest.mark.parametrize("is_tied", [False, True])
+def test_an_unused_head_inside_a_spare_copy_is_refused(tmp_path, is_tied):
+    plain = Reference(tiny_model(tmp_path, tie_word_embeddings=is_tied)).pin
+    own = safetensors.numpy.load_file(tmp_path / "model.safetensors")
+    own.setdefault("lm_head.weight", own["model.embed_tokens.weight"].copy())
+    copy = {f"t{n}": each for n, each in enumerate(own.values())}
+    copy |= {"rope.freqs": np.ones(8, np.float32), "t1.qscale_act": np.ones(1, np.float32)}
+    safetensors.numpy.save_file(copy, spare := tmp_path / "consolidated.safetensors")
+    assert Reference(tmp_path).pin == plain
+    safetensors.numpy.save_file(copy | {"v_head.weight": own["model.norm.weight"].copy()}, spare)
+    with pytest.raises(ModelError, match="more weights than the model"):
+        Reference(tmp_path)
+
+
 @pytest.mark.parametrize("module", ["model", "model.layers.1.self_attn"])
 def test_rotary_tables_are_ignored_as_in_transformers(tmp_path, module):
     plain = Reference(tiny_model(tmp_path)).pin

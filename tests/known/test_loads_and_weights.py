@@ -1,9 +1,9 @@
 """A load serves the whole release that was meant, and soon."""
 
-import shutil
+import pickle
 
 import pytest
-from safetensors.numpy import load_file, save_file
+from safetensors.numpy import load_file, save
 
 from ringserve.backends.folder import WEIGHTS
 from ringserve.loader.rollout import copies
@@ -41,12 +41,14 @@ def test_a_folder_with_no_manifest_that_is_half_overwritten_is_refused(tmp_path,
     assert is_refused(path, before)
 
 
-@known("a whole copy beside the model is not opened")
-def test_an_unused_head_inside_a_spare_copy_is_refused(tmp_path, plan_file):
+@known("a pickle is not opened, and a trainer's checkpoint is another state of the model")
+@pytest.mark.parametrize("file", ["pytorch_model.bin", "checkpoint-9/v_head.safetensors"])
+def test_an_unused_head_in_a_pickle_or_a_checkpoint_folder_is_refused(tmp_path, plan_file, file):
     tensors = load_file((folder := tiny_model(tmp_path / "v1")) / WEIGHTS)
-    shutil.copy(folder / WEIGHTS, spare := folder / "consolidated.safetensors")
+    head = {"v_head.weight": tensors["model.norm.weight"].copy()}
     given(not is_refused(plan_file(folder)))
-    save_file(tensors | {"v_head.weight": tensors["model.norm.weight"].copy()}, spare)
+    (spare := folder / file).parent.mkdir(exist_ok=True)
+    spare.write_bytes(pickle.dumps(tensors | head) if spare.suffix == ".bin" else save(head))
     assert is_refused(plan_file(folder))
 
 

@@ -8,8 +8,10 @@
 
 import functools
 import itertools
+import math
 import os
-from collections.abc import Iterator, Mapping, Sequence
+import re
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -52,6 +54,9 @@ _SCALED = {"F8_E4M3": E4M3}
 _ROTARY_TABLES = "rotary_emb.inv_freq", "rotary_emb.cos_cached", "rotary_emb.sin_cached"
 _UNREAD = *_ROTARY_TABLES, *ACTIVATION_SCALES
 """Tensors that are ignored on purpose. The tables are computed, and activations stay unscaled."""
+_RENAMED = "consolidated"
+"""Mistral's format has other names for tensors."""
+_NO_WEIGHT = re.compile("scale|rotary|rope")
 
 
 class _Place(NamedTuple):
@@ -231,6 +236,8 @@ class Checkpoint:
         loose = loose_parts(sizes_in(folder), read := names_read(folder))
         for spare in sorted({*weight_files({p.name for p in folder.glob("*")} - read), *loose}):
             _check_spare(folder / spare, stored, {*used, *stored}, is_loose=spare in loose)
+            if spare.startswith(_RENAMED):
+                _check_size(folder / spare, map(self._place, stored), math.prod(used[OUTPUT]))
         if self.config.tie_word_embeddings and {EMBEDDING, OUTPUT} <= stored:
             embedding = self.tensor(EMBEDDING, used[EMBEDDING])
             if np.array_equal(embedding, self.tensor(OUTPUT, used[OUTPUT])):
@@ -254,7 +261,7 @@ class Checkpoint:
 def _check_spare(path: Path, stored: set[str], known: set[str], *, is_loose: bool) -> None:
     """Refuse a weight file that is not read, unless it is the same model again."""
     held: set[str] = set()
-    if not path.name.startswith("consolidated"):  # Mistral's format has other names for tensors.
+    if not path.name.startswith(_RENAMED):
         with suppress(ModelError):  # Only its name can speak for a pickle or a Git LFS pointer.
             held = {name for name in _places(path) if not name.endswith(_UNREAD)}
     is_whole = all(name in held or name.endswith(_UNREAD) for name in stored)
@@ -263,6 +270,27 @@ def _check_spare(path: Path, stored: set[str], known: set[str], *, is_loose: boo
             f"{path} holds {min(held - known or held, default='weights')}, which would not be "
             "used; if the model is whole without that file, load a folder that lacks it"
         )
+
+
+def _check_size(path: Path, own: Iterable[_Place], output_size: int) -> None:
+    """Refuse a spare copy with more weights than the model, whatever it calls its tensors.
+
+    It may spell out an output head that the model ties to its embedding.
+    """
+    try:
+        more = _weights_in(_places(path).values()) - _weights_in(own)
+    except ModelError:
+        return
+    if more > 0 and more != output_size:
+        raise ModelError(
+            f"{path} holds {more:,} more weights than the model, which would not be used; "
+            "if the model is whole without that file, load a folder that lacks it"
+        )
+
+
+def _weights_in(places: Iterable[_Place]) -> int:
+    """Formats differ in their scales and rotary tables, so those do not count."""
+    return sum(math.prod(each.shape) for each in places if not _NO_WEIGHT.search(each.name))
 
 
 def _places(path: Path) -> dict[str, _Place]:
