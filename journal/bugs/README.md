@@ -526,6 +526,7 @@ and not all of those have an entry.
 - [With many tenants, each scrape stopped every stream](gateway/scrape-stops-every-stream.md)
 - [Bodies in tiny chunks stopped every stream](gateway/tiny-chunks-stop-every-stream.md)
 - [A gateway read its machine's id on its event loop](gateway/machine-id-was-read-on-the-loop.md)
+- [A new tokenizer, or a body with very many values, pauses a gateway's streams](gateway/long-calls-pause-streams.md)
 
 ## Admission and tenants' shares
 
