@@ -23,3 +23,5 @@ different rules do not serve one generation. [A later trial](../bugs/models/numb
 
 The search for parts that nothing fits has a budget, which about 2,500 properties with both a pattern and a length exceed. Refusing every schema past it would end the error, which is explicit and needs
 a contradictory part that the model then picks. But it would refuse all sound schemas of that size, which work today. The test that was expected to fail stays.
+
+That was wrong: no sound schema of that size worked either. [Both are now fixed](../bugs/models/intricate-schema-ends-in-an-error.md).

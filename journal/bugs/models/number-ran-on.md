@@ -39,3 +39,19 @@ SmolLM2-135M-Instruct [answered 36 questions](../../experiments/spellings_of_a_m
 
 The two that it mends were copied from the question, and the model wrote no exponent of its own accord. It did often want a value out of bounds, and the patch then leaves it no way to end but an exponent that it
 does not think of. A mask cannot tell the two apart at `0.5`. The patch would also raise `RULES`, so 0.14.0 and 0.15.0 could not serve one generation. It was not kept.
+
+**Tried a third time, with the run bounded.** That patch let an out-of-range first part have 400 digits. [This one](../../experiments/short_spellings.patch) allows it four characters, so it must come to its exponent. The same 36 questions:
+
+| | Today | With the patch |
+|---|---|---|
+| Valid answers that the mask kept | 13 of 15 | 15 of 15 |
+| Answers that were still writing digits after 24 tokens | 6 of 36 | 9 of 36 |
+| `0.5` under a minimum of 1 | `1` or `1.5` | `0.50e+000…`, which must become 5 or more |
+| `1500` under a maximum of 10 | `10` | `15.0E-01` |
+| `85` under a maximum of 1 | `8.5000…` | `85.0E-00100` |
+
+It mends two copied spellings, and changes twelve other answers. Ten of those had been a bound or near one, and now get an exponent that the model did not mean.
+
+**Why no mask is right for both.** A mask decides on `0`, `.` and `5` before it can know whether `e2` follows. If it bars them, it steers the model that means `0.5e2`. If it allows them, the model that means `0.5`
+can end only with an exponent, and gives 5, 50 or 500. One of the two is always steered, and the second was the commoner here. Only taking tokens back would serve both: the ring would hold a number's tokens, and rewind if it
+ended out of range. That is a new kind of decoding, and was not built. Like either patch, it [picks other tokens](thinking-budget-cuts-a-character.md), so no release that serves a generation together with 0.14.0 can have it.
