@@ -465,6 +465,7 @@ and not all of those have an entry.
 - [A stream with a copy was decoded again](resends/copy-dropped-while-the-link-was-full.md)
 - [A resumed stream was refused after waiting for a minute](resends/resumed-stream-refused-after-its-wait.md)
 - [A lowered `sessions` made a begun stream's resume a 400](resends/lowered-sessions-refuse-a-resume.md)
+- [After `recover` and a move, one resumed stream filled its gateway's memory](resends/resume-after-a-recovery-fills-the-memory.md)
 
 ## The gateway
 

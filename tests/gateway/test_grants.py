@@ -1,11 +1,13 @@
 """A key's models, canaries and rate."""
 
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import httpx
 import pytest
 from msgspec.structs import replace
 
+from ringserve.gateway import resuming
 from ringserve.gateway.api.streams import Position
 from ringserve.gateway.grants import BURST_S, Grant
 from ringserve.gateway.instructions import Placed
@@ -198,6 +200,19 @@ def test_a_resume_is_known_to_be_true_after_its_ring_has_moved():
     moved = load(1, a=SERVING)
     after.assign(replace(moved, load=replace(moved.load, placements={"a": 2})))
     assert is_true_resume(after.core.rings, request)
+
+
+@pytest.mark.parametrize(("was", "is_known"), [(3, True), (99_998, True), (100_001, False)])
+def test_few_placements_are_tried_though_a_recovery_has_skipped_many(monkeypatch, was, is_known):
+    before, after, moved = Rig(load(1, a=SERVING)), Rig(), load(1, a=SERVING)
+    client, opened = begun(before)
+    request = before.core.roster.requests[1]
+    mark = resuming.mark_of(before.core.rings, replace(opened.ring, placement=was), request)
+    position = Position(client.heading.id, 0, mark, 2, 2, 0)
+    request.arrival = replace(request.arrival, position=position)
+    after.assign(replace(moved, load=replace(moved.load, placements={"a": 100_000})))
+    monkeypatch.setattr(resuming, "mark_of", marks := Mock(wraps=resuming.mark_of))
+    assert is_true_resume(after.core.rings, request) == is_known and marks.call_count < 100
 
 
 def test_gateways_share_a_rate_and_list_only_a_key_s_models(cluster):

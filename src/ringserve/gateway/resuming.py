@@ -19,6 +19,8 @@ from ringserve.protocol.sessions import HOLD_S
 
 REPLY_S = 0.5
 """How long the head of a broken ring has to hand a stream over."""
+PLACEMENTS_TRIED = 16
+"""A resumed stream is known as one until its ring has moved this many times."""
 
 
 def mark_of(rings: Rings, ring: RingId, request: Request) -> int:
@@ -50,8 +52,14 @@ def is_true_resume(rings: Rings, request: Request) -> bool:
     if not (position and generation):
         return False
     known = *(view.id for view in generation.rings), *generation.broken
-    placements = {replace(ring, placement=n) for ring in known for n in range(ring.placement + 1)}
+    placements = {replace(ring, placement=n) for ring in known for n in _up_to(ring.placement)}
     return any(position.ring == mark_of(rings, ring, request) for ring in placements)
+
+
+def _up_to(placement: int) -> set[int]:
+    """The newest numbers and the first, since after `recover` they skip to the Unix time."""
+    numbers = range(placement + 1)
+    return {*numbers[:PLACEMENTS_TRIED], *numbers[-PLACEMENTS_TRIED:]}
 
 
 def follows_loss(now: float, rings: Rings, request: Request) -> bool:
