@@ -1,6 +1,6 @@
 # Behind nginx, a rolling restart of the gateways gave 502s
 
-Found by an independent tester, a model: `clients2`, find 3, `proxies-refuse-in-a-rolling-restart.py`.
+Found by an independent tester, a model: `clients2`, find 3, `nginx-refuses-in-a-rolling-restart.py`.
 
 **How it showed.** With every setting of the guide, 73 of 495 requests failed. The shipped HAProxy lost none.
 

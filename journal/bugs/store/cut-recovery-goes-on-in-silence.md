@@ -1,6 +1,6 @@
 # A recovery that another loader finished had no halt, no gap and no doubt about keys
 
-Found by an independent tester, a model: `operator2`, finds 2 and 7, `cut-recovery-resumes-a-backup-in-silence.py` and `forget-resumes-a-backup-in-silence.py`. Release 0.14.0 has it too.
+Found by an independent tester, a model: `operator2`, find 4, `cut-recovery-resumes-a-backup-in-silence.py` and `forget-resumes-a-backup-in-silence.py`. Release 0.14.0 has it too.
 
 **How it showed.** A backup was restored on etcd, and the recovering loader's disk was slow just after the new era had begun. Another loader took over, and served the backup as if
 nothing was lost. Keys that were confirmed after the backup answered another prompt with a 200. On PostgreSQL the same followed a `forget` of the holders,

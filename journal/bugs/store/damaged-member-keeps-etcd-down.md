@@ -1,6 +1,6 @@
 # After a blackout, one damaged member kept etcd down for good
 
-Found by an independent tester, a model: `operator2`, find 3, `damaged-member-keeps-etcd-down.py`.
+Found by an independent tester, a model: `operator2`, find 5, `damaged-member-keeps-etcd-down.py`.
 
 **How it showed.** The member that went down last had one more entry, and a damaged database. The two sound ones never started, and `store start --without` refused, since that member answered.
 

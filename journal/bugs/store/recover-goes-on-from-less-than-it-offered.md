@@ -1,6 +1,6 @@
 # `recover` could go on from less than the log that it had shown, and erase that log
 
-Found by an independent tester, a model: `operator2`, finds 1, 4 and 5. Release 0.14.0 has the same mistakes.
+Found by an independent tester, a model: `operator2`, finds 1 to 3. Release 0.14.0 has the same mistakes.
 
 | How it showed | Script |
 |---|---|

@@ -1,6 +1,6 @@
 # After a rotation, a start from an old disk disbelieved the later copy that it was reading
 
-Found by an independent tester, a model: `operator2`, find 8, `rotation-condemns-a-later-copy.py`. Release 0.14.0 has it too.
+Found by an independent tester, a model: `operator2`, find 7, `rotation-condemns-a-later-copy.py`. Release 0.14.0 has it too.
 
 **How it showed.** The loader and two holders were lost, the credentials were rotated, and a backup was restored. `recover` exited with 0, and 20 keys that the last holder had were gone.
 

@@ -1,6 +1,6 @@
 # The testers' finds for 0.15.0
 
-Nine testers, all models that wrote none of the code, ran the unchanged programs as separate processes. Each folder's `FINDS.md` has its
+These testers, all models that wrote none of the code, ran the unchanged programs as separate processes. Each folder's `FINDS.md` has its
 bugs, what held, and the leads that were left. [The bugs' entries](../../bugs/README.md) have the fixes, and [the README](../../../README.md#known-issues) what is still open.
 
 | Folder | What was tested | Finds |
@@ -14,6 +14,9 @@ bugs, what held, and the leads that were left. [The bugs' entries](../../bugs/RE
 | [`fix-guards`](fix-guards/FINDS.md) | The fixes to keys, tokens and limits | 6 |
 | [`fix-wrong-answers`](fix-wrong-answers/FINDS.md) | The later fixes to cut streams, hidden thinking, gaps, caches, manifests and clones | 4 |
 | [`fix-speed`](fix-speed/FINDS.md) | The changes to admission, the schedule, drains and failover | 3 |
+| [`record2`](record2/FINDS.md) | `668cb575`: a record of clients under faults, against every promise | 5 |
+| [`clients2`](clients2/FINDS.md) | The same: `batch`, the official clients, proxies and a million bills, through upgrades | 3 |
+| [`operator2`](operator2/FINDS.md) | The same: the deployment guide, `recover` and damaged disks | 7 |
 
 A script takes the program from `RINGSERVE`. It exits with 1 if its bug shows, 0 if the product is right, and 2 if its harness failed.
 `--control` leaves the trigger out. The fixes for the last six folders' finds have had no tester of their own.
