@@ -165,6 +165,7 @@ and not all of those have an entry.
 - [The checker missed two ways in which an operator ends a load](loads/checker-missed-two-unloads.md)
 - [A rollback waited for an earlier generation's drain](loads/rollback-waits-for-a-long-drain.md)
 - [The simulator's checker dated an unload too early](loads/the-checker-dated-an-unload-too-early.md)
+- [The loader's count of a lease's day could wait for other work](loads/count-of-a-lease-waits-for-news.md)
 
 ## The store and its leader
 

@@ -20,10 +20,8 @@ sys.exit(main())
 SHORT_LEASES = """
 import sys
 from ringserve.protocol import lease
-lease.LEASE_S = {0}
+lease.LEASE_S, lease.WAIT_S, lease.WAITS = {0}, 1, {0} + 2
 from ringserve.cli import main
-from ringserve.loader.rollout import retirement
-retirement.WAIT_S, retirement.WAITS = 1, {0} + 2
 sys.exit(main())
 """
 

@@ -59,3 +59,7 @@ def test_after_a_recovery_a_run_that_lost_power_with_an_empty_log_has_a_gap(tmp_
 
 def test_a_rollback_that_began_on_a_standby_may_move_to_the_recovered_host_of_its_plan(tmp_path):
     assert not simulate(166946364741, write_models(tmp_path)).failure
+
+
+def test_a_quiet_loader_counts_a_lease_s_time_when_that_is_due(tmp_path):
+    assert not simulate(438728838979, write_models(tmp_path)).failure

@@ -577,7 +577,7 @@ class Loader:
         if now - self._judged_at >= min(max(SAMPLE_S, JUDGE_S * len(self._nodes)), STATUS_S):
             self._judge_hosts()
             self._is_timing = review.is_timing
-        return self._is_timing
+        return self._is_timing or review.is_count_due
 
     def _confirm_nodes(self, now: float) -> None:
         unix_time, debts = self.unix_time(now), self._debts.unpaid(now)

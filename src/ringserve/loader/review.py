@@ -130,10 +130,14 @@ class Review:
             yield from (ring.id, ring.move, ring.outgoing.id if ring.outgoing else None)
 
     @property
+    def is_count_due(self) -> bool:
+        """Whether it is time to journal another part of a lease as waited out."""
+        return self.counted_at is not None and self.now - self.counted_at >= WAIT_S
+
+    @property
     def is_timing(self) -> bool:
         """Whether a later review may decide otherwise with no news."""
-        is_counted = self.counted_at is not None and self.now - self.counted_at >= WAIT_S
-        is_open = self.polls or self.drains or is_counted
+        is_open = self.polls or self.drains or self.is_count_due
         return bool(is_open) or any(self._deadlines.values()) or any(self.suspicions.values())
 
     def verify(self, purpose: Hashable, node: Node, make: Callable[[], Verify]) -> Verified | None:

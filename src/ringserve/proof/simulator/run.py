@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.stand_in import write_model
 from ringserve.head import flex, lending
-from ringserve.loader import core
+from ringserve.loader import core, review
 from ringserve.loader.rollout import retirement
 from ringserve.proof.check import check
 from ringserve.proof.history import Event, Exchange, LoadCommand, Settled, UnloadCommand
@@ -61,15 +61,24 @@ def simulate(seed: int, models: list[Path], trace: Callable[[str], None] | None 
     cluster = Cluster(world, models)
     cluster.site.keys.vary = seed % 10 == 7 and not aim_of(seed)
     day_s = aim.day_s if (aim := aim_of(seed)) else DAY_S
-    waits = patch.multiple(retirement, WAIT_S=day_s / 10, WAITS=12)
     try:
-        with waits, patch.object(core, "LEASE_S", day_s), _scaled_heads():
+        with _scaled_day(day_s), _scaled_heads():
             verdict = check(_play(cluster), Oracle())
         failure = str(verdict) if verdict.violations else ""
     except Exception:  # A core that raises is a finding too.
         failure = traceback.format_exc(limit=-4)
     cluster.books.close()
     return Result(seed, failure, +world.reached, world.now)
+
+
+@contextmanager
+def _scaled_day(day_s: float) -> Iterator[None]:
+    with (
+        patch.object(core, "LEASE_S", day_s),
+        patch.object(review, "WAIT_S", day_s / 10),
+        patch.multiple(retirement, WAIT_S=day_s / 10, WAITS=12),
+    ):
+        yield
 
 
 @contextmanager
