@@ -175,8 +175,13 @@ class Request(_Added, array_like=True, gc=False):
         self.claims = kept
 
     def settle(self, new: Settlement) -> None:
-        if not any(each.outranks(new) for each in self.settlements):
-            self.settlements = [*(each for each in self.settlements if not new.outranks(each)), new]
+        kept = []
+        for old in self.settlements:
+            if old.outranks(new):
+                return
+            if not new.outranks(old):
+                kept.append(old)
+        self.settlements = [*kept, new]
 
     def settle_tier(self, flex_at: float, tokens_at: float, is_flex: bool) -> None:
         """Take the first date of new flex claims, and the date and tier of the first new tokens.
@@ -262,6 +267,8 @@ class Request(_Added, array_like=True, gc=False):
         self, claims: list[Claim], prompt: int, before: float
     ) -> tuple[int, dict[int, Bits]]:
         """The count to bill, and by choice the positions in it that have been run after all."""
+        if (plain := self._plainly_cached(claims, before)) is not None:
+            return plain, {}
         known = [each for each in self.settlements if each.at < before]
         # Only a release before 0.9.0 made a claim that settled nothing. It billed the least.
         limit = min((each.at for each in known), default=before)
@@ -278,6 +285,21 @@ class Request(_Added, array_like=True, gc=False):
         if total >= prompt and settled.minds_losses:  # Some attempt's record must be missing.
             return self._net(settled, older, before, may_rise=False)
         return total, free
+
+    def _plainly_cached(self, claims: list[Claim], before: float) -> int | None:
+        """A shortcut for nearly all requests: one exact count, at which every attempt began."""
+        if len(self.settlements) != 1:
+            return None
+        only = self.settlements[0]
+        if not (only.is_exact and only.at < before and len(only.cached) == 1):
+            return None
+        for claim in claims:
+            if claim[0] < only.at:
+                return None
+        for attempt in self.attempts:
+            if attempt.start != only.cached[0]:
+                return None
+        return only.cached[0]
 
     def _net(
         self, settled: Settlement, older: list[int], before: float, *, may_rise: bool

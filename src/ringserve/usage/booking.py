@@ -116,7 +116,7 @@ class Booking:
         self._head = head
         # No details of the last minutes expire, so a later time is that of a faster clock.
         self._expired = min(head.expired or -math.inf, now - LONG_S)
-        self._requests = head.requests
+        self.requests = head.requests
         self._is_late = False
         """A closed period has moved a fact of the report that is being taken."""
         self._accounts: dict[int, Account] = {}
@@ -379,7 +379,7 @@ class Booking:
             [(tenant, name.encode(), at) for name, (tenant, at) in self._tenants.items()],
         )
         write_accounts(self._db, self._accounts.values())
-        update(self._db, requests=self._requests)
+        update(self._db, requests=self.requests)
 
     def _write_requests(self) -> None:
         db, keys = self._db, sorted(self._news)
@@ -410,12 +410,13 @@ class Booking:
             latest = last if (last := request.counts_until) > request.first + LONG_S else None
             keeps_dates = row and row[3] == request.first and row[4] == latest  # Indexes cost most.
             dates = float(request.first), latest and float(latest)
-            (grown if keeps_dates else filed).append((*key, encode(to_store(request)), *dates))
+            if (now := encode(to_store(request))) != details or not keeps_dates:
+                (grown if keeps_dates else filed).append((*key, now, *dates))
         into = "usage_requests (request, generation, details, began, latest)"
         grow = "(request, generation) DO UPDATE SET details = excluded.details"
         db.insert(into, grown, grow)
         db.insert(into, filed, f"{grow}, began = excluded.began, latest = excluded.latest")
-        self._requests += sum(row[:2] not in stored for row in filed)
+        self.requests += sum(row[:2] not in stored for row in filed)
 
     def _write_totals(self) -> None:
         changes = [

@@ -28,6 +28,8 @@ class Ledger:
     def __init__(self, db: Database) -> None:
         self.latest_checkpoint = 0.0
         """The latest checkpoint read. One in the future shows that a faster clock has led."""
+        self.deletions_owed = 0
+        """Twice the requests that have been booked, less those deleted, since expiry caught up."""
         self._db = db
 
     def open(self, now: float) -> float:
@@ -95,6 +97,7 @@ class Ledger:
             booking = Booking(self._db, head, now, (each.report.run for each in arrivals))
             replies = [booking.take(arrival) for arrival in arrivals]
             booking.write()
+        self.deletions_owed += 2 * (booking.requests - head.requests)
         self.latest_checkpoint = max(self.latest_checkpoint, booking.latest_checkpoint)
         return replies
 
@@ -125,4 +128,6 @@ class Ledger:
     def expire(self, most: int = expiry.AT_ONCE) -> bool:
         """Delete some details. Return whether more may go."""
         with transaction(self._db) as head:
-            return expiry.delete(self._db, head, most)
+            has_more = expiry.delete(self._db, head, most)
+        self.deletions_owed = max(0, self.deletions_owed - most) * has_more
+        return has_more

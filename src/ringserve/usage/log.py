@@ -30,6 +30,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from ringserve.protocol.usage import Closed, Entry, Report
 from ringserve.rows import tenant_id
@@ -382,7 +383,22 @@ class Log:
         return [run for run, end in ends.items() if booked.get(run, 0) < end]
 
     def read(self, run: int, after: int) -> Report:
-        """The next entries that are still there. It raises `OSError` if they cannot be read."""
+        """The next entries that are still there. It raises `OSError` if they cannot be read.
+
+        It goes on past a segment's end and the last sync. A report that leaves anything is taken
+        for a backlog, which the ledger books at once, without waiting for the other nodes.
+        """
+        report = self._read_stretch(run, after)
+        with suppress(OSError):
+            while report.entries and report.end < self.ends.get(run, self.end):
+                rest = self._read_stretch(run, report.end)
+                fits = rest.start == report.end and rest.end - report.start <= REPORT_BYTES
+                if not (fits and rest.entries):
+                    break
+                report = replace(report, end=rest.end, entries=report.entries + rest.entries)
+        return report
+
+    def _read_stretch(self, run: int, after: int) -> Report:
         on_disk = self.ends.get(run, self.synced)
         for segment in self._segments:
             start = max(after, segment.start)

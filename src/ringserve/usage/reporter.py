@@ -52,7 +52,8 @@ SILENT_S = 10.0
 """A node that hears nothing for this long dials again, in case another loader leads now."""
 LIFE_S = 20.0
 """A node says something this often, so that the ledger keeps its link."""
-FLUSH_S = 2.0
+FLUSH_S = 4.0
+"""A busy ledger answers a report within about half of this, and the last may wait for another."""
 RESUMED_S = 24 * 3600
 """A later resend does not keep its request open to another, or one client could defeat `Keep`."""
 MAX_WAITING = 200_000

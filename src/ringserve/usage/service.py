@@ -63,6 +63,8 @@ CATCH_UP_S = 60.0
 EXPIRE_AFTER_S = 600.0
 """Nothing expires for this long after a start, so a wrong clock can be set before it costs any."""
 EXPIRE_S = 30.0
+MAX_OWED = 200_000
+"""Past so many deletions, expiry goes before booking. Or a lasting backlog would fill the disk."""
 RUNNING_STEPS = 7
 """A request that ran may be resumed, so it holds back this many steps of the horizon."""
 RECORD_S = 10.0
@@ -261,7 +263,8 @@ class LedgerService:
                 self._running_since.append(wire.NEVER)
                 self._expire_at = clock.now() + EXPIRE_S
                 return
-            if self._hurry.is_set() or clock.now() >= until:
+            is_awaited = self._hurry.is_set() or clock.now() >= until
+            if is_awaited and self._ledger.deletions_owed <= MAX_OWED:
                 return
 
     def _advance(self, running_since: float) -> float:
