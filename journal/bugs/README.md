@@ -536,6 +536,7 @@ and not all of those have an entry.
 - [In a reload, a tenant's flex work got all its other requests refused](admission/a-drain-s-flex-work-shuts-its-tenant-out.md)
 - [Three ways in which a resumed stream lost its place](admission/resumed-streams-are-refused.md)
 - [Conversations that return in a fixed order all missed a full cache](admission/fixed-order-misses-the-tier.md)
+- [A stream whose connection broke was decoded again](admission/cut-stream-is-decoded-again.md)
 - [The one door sheds tenants that are within their shares](admission/one-door-sheds-the-wrong-tenants.md)
 - [A burst of short prompts froze the head](admission/burst-freezes-head.md)
 - [A canary doubled a tenant's limits](admission/canary-doubles-limits.md)

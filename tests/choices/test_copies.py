@@ -3,7 +3,7 @@
 import pytest
 
 from ringserve.gateway.copies import PIECE_BYTES
-from tests.choices.joined import Joined
+from tests.choices.joined import Joined, added_up
 from tests.known.marks import known
 
 BODY = {"prompt": "Hi", "max_tokens": 40, "ignore_eos": True, "seed": 1, "stream": True}
@@ -102,6 +102,38 @@ def test_the_ring_that_holds_a_stream_replays_nothing(tiny, tmp_path):
     rest = ring.post(BODY, cut.events[-1][0], copy=cut.copy(len(cut.events)))
     ring.run_dry()
     assert rest.has_ended and len(ring.opens) == 1
+
+
+def hung_up(tiny, tmp_path, body, events, **options):
+    ring = Joined(tiny, tmp_path)
+    ring.gateway.heard_horizon(0)
+    cut = ring.post(body, **options)
+    while len(cut.events) < events:
+        ring.run(0.01)
+    ring.hang_up(cut)
+    ring.run(1)
+    return ring, cut
+
+
+@pytest.mark.parametrize("more", [{}, {"n": 3}, {"stop": ["never", "ev"]}])
+@pytest.mark.parametrize("had", [1, 7, 20])
+def test_a_stream_whose_connection_broke_goes_on_from_its_head_s_copy(tiny, tmp_path, more, had):
+    ring, cut = hung_up(tiny, tmp_path, BODY | more, 20)
+    rest = ring.post(cut.body, cut.events[had - 1][0])
+    ring.run_dry()
+    assert ring.opens[-1].generated >= 20
+    expected = ring.expected(cut.body | {"stream": False})
+    assert added_up(cut.events[:had] + rest.events)["choices"] == expected["choices"]
+    assert ring.usage()["completion_tokens"] == expected["usage"]["completion_tokens"]
+
+
+def test_a_head_s_copy_gets_no_request_past_its_tenant_s_limit(tiny, tmp_path):
+    ring, cut = hung_up(tiny, tmp_path, BODY, 20, sessions=1)
+    other = ring.post(BODY | {"seed": 2}, sessions=1)
+    rest = ring.post(BODY, cut.events[-1][0], sessions=1)
+    while not other.has_ended:
+        assert not (rest.events or rest.error)
+        ring.run(0.01)
 
 
 def test_a_slow_client_gets_no_copy_of_tokens_that_it_has_not_been_sent(tiny, tmp_path):

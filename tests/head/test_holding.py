@@ -298,3 +298,18 @@ def test_a_stream_that_awaits_a_seat_keeps_its_turn_when_another_sending_begins(
         assert ring.head.out.pop()[1].keeps_place
         ring.run(1)
     assert ring.head.work.sessions[NEW_ID].made
+
+
+def test_a_cut_stream_s_transcript_stays_for_a_while_and_is_sent_only_so_often():
+    ring = Ring()
+    cuts = ring.stream(500), ring.stream(500)
+    for cut in cuts:
+        ring.head.cancel(Cancel(RING, cut.session))
+    ring.run(HOLD_S - 1)
+    for _ in range(holding.MAX_RESUMES + 1):
+        assert ring.resume(cuts[0]) == "not_held"
+    *sent, last = (len(list(tokens_of(each.transcript))) for each in ring.told)
+    assert min(sent) >= len(cuts[0].tokens) and not last
+    ring.run(2)
+    assert ring.resume(cuts[1]) == "not_held" and not ring.told[-1].transcript
+    assert not ring.head._service.holding.bytes

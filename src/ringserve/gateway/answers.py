@@ -171,12 +171,12 @@ class Answers:
             self._skip_ahead(now, request)
 
     def _skip_ahead(self, now: float, request: Request) -> None:
-        """Take a resumed stream's next tokens from its client's copy, and replay from their end.
+        """Take a resumed stream's next tokens from a copy, and replay from their end.
 
         This waits for a ring's first token, so a copy gets no request past admission.
         """
         ring, draft = request.ring, request.draft
-        if ring and draft and draft.copy and (transcript := draft.copy.take_if_ahead()):
+        if ring and draft and (transcript := request.take_copy(draft)):
             self.tokens(now, Held(ring.id, request.session, transcript, 0, 0).as_tokens())
             # If the replay had to wait, the request would go back to this session and its pace.
             self._roster.interrupt(request, cancel=True)
@@ -225,6 +225,7 @@ class Answers:
             request.note_refusal()
             self._roster.detach(request)
         if message.reason == "not_held":
+            request.heads_copy = message.transcript
             self._roster.start_over(request)
             self.placer.place(now, request)
         elif message.reason == "too_large":

@@ -191,6 +191,8 @@ class Request:
     """When a head was first asked to take it, since it last lost a session."""
     kept_on: RingView | None = None
     """The ring that has kept the place of the stream which this resumes."""
+    heads_copy: bytes = b""
+    """That stream's transcript, as its head had it when it was cut."""
     resumed: bool = False
     """It has lost a session or waited for a ring, so the next ring may not refuse it for load."""
     lost_ring: bool = False
@@ -250,6 +252,13 @@ class Request:
         Only a head can apply those, and it applies none to a resumed request.
         """
         self.resumed |= not self.grant.share.is_limited
+
+    def take_copy(self, draft: Draft) -> bytes:
+        """The longer of its client's and its head's transcripts that extend the draft, once."""
+        heads, self.heads_copy, made = self.heads_copy, b"", draft.transcript
+        is_ahead = made and len(heads) > len(made) and heads.startswith(made)
+        clients = draft.copy.take_if_ahead() if draft.copy else b""
+        return max(clients, heads if is_ahead else b"", key=len)
 
     def await_room(self, now: float) -> State:
         """That is no stall, and flex work may do it for any time."""

@@ -406,7 +406,8 @@ class Head:
         service = self._service
         held = service.resume(gateway, request) if service else None
         keeps_place = bool(service and service.keeps_place(request.request))
-        not_held = Ended(self.id, request.session, "not_held", keeps_place=keeps_place)
+        made = service.holding.stopped_transcript(request.request) if service and not held else b""
+        not_held = Ended(self.id, request.session, "not_held", 0, "", keeps_place, made)
         self.out.append((gateway, held or not_held))
 
     def confirmed(self, gateway: int, asked_at: float) -> None:

@@ -4,6 +4,8 @@
   while it runs and for `HOLD_S` after its end, and hands a session over whenever it is asked to.
 - A session whose gateway has gone runs on for `HOLD_S`, just as it would if nobody had noticed. So
   the scheduler has no case for it, and its client finds the tokens waiting.
+- A stream whose connection has closed stops, but its transcript stays for `HOLD_S`. A gateway uses
+  that as it would a client's copy.
 - A gateway that is cut off waits `stall_s` for an answer's end, which may lie in its link. The ring
   is needed for that long, unless the link closes or the answer is resumed elsewhere.
 - Nothing depends on what is held. Without it, the gateway has the answer computed again.
@@ -27,7 +29,7 @@ from ringserve.protocol.sessions import (
 )
 
 MAX_BYTES = 64 << 20
-"""For all of a ring's transcripts. Those of finished answers make room, oldest first."""
+"""For all of a ring's transcripts. Those of stopped and finished answers make room."""
 STREAM_BYTES = 512
 """The approximate memory of a held stream, without its transcript."""
 SENT_BYTES_PER_S = 16 << 20
@@ -68,6 +70,8 @@ class Holding:
         """By session."""
         self._finished: deque[Stream] = deque()
         self._by_request: dict[bytes, dict[Stream, None]] = {}
+        self._stopped: dict[bytes, Stream] = {}
+        """By request, the longest that was cut. The oldest is first."""
         self._abandoned: list[Whole] = []
         """Sessions with no gateway, which can no longer be resumed."""
         self._unconfirmed: dict[int, tuple[float, float]] = {}
@@ -95,13 +99,39 @@ class Holding:
     def cut(self, session: Whole, served_s: float) -> bool:
         """Take a session that its gateway has cancelled. Return whether it can be resumed."""
         asked = session.request
-        if session.id in self._running:
-            return self.has_begun(session.id)
+        if stream := self._running.get(session.id):
+            if stream.transcript:
+                self._keep_stopped(stream, served_s)
+            return bool(stream.transcript)
         # It has outgrown its transcript, or was replayed with none.
         is_unheld = asked.transcript is not None or (asked.generated > 0 and asked.client_resumes)
         if is_unheld:
             self._cut[asked.request] = served_s + (HOLD_S if asked.client_resumes else CUT_S)
         return is_unheld
+
+    def _keep_stopped(self, stream: Stream, served_s: float) -> None:
+        earlier = self._forget_stopped(stream.request) or stream
+        transcript = max(stream.transcript, earlier.transcript, key=len).copy()
+        until = served_s + HOLD_S
+        self._stopped[stream.request] = Stream(stream.request, None, transcript, 0, (), until=until)
+        self.bytes += STREAM_BYTES + len(transcript)
+
+    def _forget_stopped(self, request: bytes) -> Stream | None:
+        if stream := self._stopped.pop(request, None):
+            self.bytes -= STREAM_BYTES + len(stream.transcript)
+        return stream
+
+    def stopped_transcript(self, request: bytes) -> bytes:
+        stream = self._stopped.get(request)
+        return bytes(stream.transcript) if stream and self._may_send(stream) else b""
+
+    def _may_send(self, stream: Stream) -> bool:
+        """If so, that is counted."""
+        if stream.resumes >= MAX_RESUMES or len(stream.transcript) > self._allowance:
+            return False
+        self._allowance -= len(stream.transcript)
+        stream.resumes += 1
+        return True
 
     def is_running(self, request: bytes) -> bool:
         """Whether a stream of it can be handed over, or has come back and will soon begin."""
@@ -133,6 +163,8 @@ class Holding:
                 stream.cached_by_choice = message.cached_by_choice
             stream.transcript += (entry := transcribed(token, text))
             self.bytes += len(entry)
+            while self.bytes > MAX_BYTES and self._stopped:
+                self._forget_stopped(next(iter(self._stopped)))
             while self.bytes > MAX_BYTES and self._finished:
                 self._forget(self._finished.popleft())
             is_over = self.bytes > MAX_BYTES or len(stream.transcript) > MAX_TRANSCRIPT_BYTES
@@ -166,10 +198,8 @@ class Holding:
         """Return one of the request's streams. The caller gives its session the new id."""
         streams = filter(_is_usable, self._by_request.get(request, ()))
         stream = max(streams, key=_preference, default=None)
-        if stream is None or len(stream.transcript) > self._allowance:
+        if stream is None or not self._may_send(stream):
             return None
-        self._allowance -= len(stream.transcript)
-        stream.resumes += 1
         if stream.ended_as and (reader := self._readers.get(stream.ended_as[0])):
             reader.unread.pop(stream.ended_as[1], None)
         if stream.session:
@@ -182,6 +212,8 @@ class Holding:
         self._allowance = min(self._allowance + passed_s * SENT_BYTES_PER_S, SENT_BYTES_PER_S)
         while self._finished and self._finished[0].until < served_s:
             self._forget(self._finished.popleft())
+        while (oldest := next(iter(self._stopped.values()), None)) and oldest.until < served_s:
+            self._forget_stopped(oldest.request)
         self._unconfirmed = {g: at for g, at in self._unconfirmed.items() if at[1] >= served_s}
         self._readers = {g: r for g, r in self._readers.items() if served_s < r.heard_s + stall_s}
         self._awaited_s -= passed_s

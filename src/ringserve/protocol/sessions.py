@@ -235,6 +235,8 @@ class Ended(Struct, frozen=True, tag=True):
     """For the client, in place of the reason's usual text. Nothing is decided by it."""
     keeps_place: bool = False
     """The request's stream was cut on this ring, which will take it as soon as it has a seat."""
+    transcript: bytes = b""
+    """With `not_held`: what that stream had made when it was cut, which need not be decoded."""
 
 
 class Progress(Struct, frozen=True, tag=True):
