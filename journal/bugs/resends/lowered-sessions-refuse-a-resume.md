@@ -8,6 +8,6 @@ A tester, a model, saw it four times in records of clients.
 
 **Fix.** A resume whose event id shows that a ring began it is not held to that check. A head admits it once its tenant holds nothing else.
 
-**Test.** `test_a_begun_stream_is_resumed_though_its_choices_now_exceed_its_tenant_s_limit`, with a gateway's core and a head. It was not run on real processes.
+**Test.** `test_a_begun_stream_is_resumed_though_its_choices_now_exceed_its_tenant_s_limit`, with a gateway's core and a head. On real processes, a later tester's `lowered-sessions-make-a-resume-a-400.py` passes.
 
 **Cost.** The tenant exceeds its new limit by that one stream, as it would have without the cut. A head of 0.14.0 gives it a 429.
