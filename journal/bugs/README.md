@@ -9,6 +9,7 @@ and not all of those have an entry.
 
 - [An amendment of a rollback ignored `rings_at_a_time`](loads/amended-rollback-stops-all-rings.md)
 - [Older weights answered new conversations after `serving`](loads/older-weights-answer-after-serving.md)
+- [A gateway that had left long ago held up a load for a day](loads/long-gone-gateway-holds-up-a-load.md)
 - [A draining ring that had just emptied took a long turn](loads/empty-ring-takes-a-long-turn.md)
 - [Eight leads on changes that undo others](loads/leads-on-the-order-of-changes.md)
 - [An amendment did not stop a move that it contradicted](loads/amendment-ignores-a-move.md)

@@ -172,3 +172,23 @@ def test_with_no_confirmed_commit_only_enrolled_gateways_get_the_rest_of_the_day
     world.holders_away = False
     world.run(2)
     assert world["g2"].lease_until > ends_at and not world.problems()
+
+
+@pytest.mark.parametrize("event", ["forget", "new machine"])
+@pytest.mark.parametrize("hours", [12, 25])
+def test_a_gateway_that_left_a_day_ago_holds_up_no_load_when_a_ring_is_lost(event, hours):
+    world = World("h1 h2", "g1 g2")
+    world.load(plan("a", {"east": "h1"}))
+    cut_off(world, "g1")
+    stale = world["g1"]
+    world.run(4)
+    if event == "forget":
+        assert world.ask(Forget("gateway", "g1")) == Done()
+    else:
+        world.nodes["g1"] = Node("gateway", "g1", incarnation=2, port=2)
+    pass_hours(world, hours)
+    cut_off(world, "h1")
+    assert isinstance(world.load(plan("b", {"east": "h2"})), Settled) == (hours == 25)
+    while not is_complete(world):
+        pass_hours(world, 1 / 6)
+    assert stale.lease_until + 600 < world.now < stale.lease_until + 7200

@@ -19,14 +19,14 @@ clean stop, the earlier boot counts as a gateway that is cut off. A reviewer, a 
 
 | Option | Cost of a reboot |
 |---|---|
-| Count it as another machine | Any ring of that time, if it is lost whole even months later, makes a load wait a day. So does every `recover` after a power cut |
+| Count it as another machine | Every `recover` after a power cut makes a load wait a day |
 | A number on disk that rises with each lease | None, but it misses a copy that is taken after the original was cut off |
 | Heads refuse an earlier boot | The least, but heads of 0.14.0 would not, so the wait is needed too. Not built |
 | **Await the earlier boot only for the rings of that time, and only until its lease ends** | Chosen. After `recover`, all hosts together can also answer for it |
 
 **Cost.** After a gateway has moved, been renamed or booted again without a clean stop, the next load is complete twice `lease_s` later, and
-`--until serving` waits until the old heads have closed. If an old ring's hosts are all lost too, the load is complete only after a day. For a reboot,
-all this ends a day after it. After `recover` from a log that predates a reboot, the load waits for every host, or for a day if one is lost.
+`--until serving` waits until the old heads have closed. If an old ring's hosts are all lost too, the load is complete only after a day. All this
+ends a day after the change. After `recover` from a log that predates a reboot, the load waits for every host, or for a day if one is lost.
 
 **What no design can tell apart.** A copy of a running machine's memory sends the very bytes that its original would after a cut.
 And the loader cannot wait for a boot whose record was lost with the log. That needs the loss of the store, or of a leader that ran without its

@@ -102,6 +102,8 @@ class State(Struct):
     """Likewise `Join.boot`. It outlasts a `forget`, as the lease does."""
     reboots: dict[str, int] = {}
     """Gateways whose earlier boot may hold a lease, and the `Waited` records since the new one."""
+    departures: dict[str, int] = {}
+    """Likewise for a gateway that was forgotten, or whose name has passed to another machine."""
     has_lost_hosts: bool = False
     """Since the last halt a host has left, or another machine has taken its name."""
 
@@ -205,6 +207,9 @@ class State(Struct):
                 self.gateways_unfenced |= {*record.gateways, *record.dropped_gateways, *former}
                 self.gateways_unfenced |= {name + EARLIER_BOOT for name in self.reboots}
                 self.has_lost_hosts |= record.drops_agents
+                # Lost commits may have let those machines return, and renewed their leases.
+                self.reboots = dict.fromkeys(self.reboots, 0)
+                self.departures = dict.fromkeys(self.departures, 0)
                 self.keys_waived = False
             case records.KeysWaived():
                 self.keys_waived = True
@@ -273,7 +278,7 @@ class State(Struct):
                 self.recovery_waits += 1
                 for ring in self.unsilenced.values():
                     ring.waits += 1
-                self._count_reboots()
+                self._count_leases()
             case records.StagesGone():
                 for host, generation in record.hosts:
                     del self.leftovers[host][generation]
@@ -447,14 +452,23 @@ class State(Struct):
             if ring.state != RingState.WAITING:
                 ring.earlier_boots |= {name}
 
-    def _count_reboots(self) -> None:
-        self.reboots = {name: n + 1 for name, n in self.reboots.items() if n + 1 < WAITS}
+    def _count_leases(self) -> None:
+        """No ring awaits a machine or a boot that can get no lease, once its last has ended."""
+        departed = self.departures
+        self.reboots, self.departures = (
+            {name: waits + 1 for name, waits in counts.items() if waits + 1 < WAITS}
+            for counts in (self.reboots, departed)
+        )
+        ended = departed.keys() - self.departures.keys()
         for ring in self._every_ring():
             ring.earlier_boots = ring.earlier_boots.intersection(self.reboots)
+            ring.forgotten -= ended
+            ring.strays -= {("gateway", name) for name in ended}
 
     def _leave(self, record: records.NodeLeft) -> None:
         self.has_lost_hosts |= record.role == "agent"
         if record.role == "gateway" and not record.stopped:
+            self.departures[record.name] = 0
             for ring in self._every_ring():
                 if ring.state != RingState.WAITING:
                     ring.forgotten |= {record.name}
@@ -486,6 +500,8 @@ class State(Struct):
                 ring.new_machines |= {host} if is_new_machine else set()
 
     def _note_stray(self, role: NodeRole, name: str) -> None:
+        if role == "gateway":
+            self.departures[name] = 0
         if role == "gateway" and (self.halted or name in self.gateways_unfenced):
             self.gateways_unfenced |= {name + FORMER}
         for ring in (*self.rings(), *self.unsilenced.values()):

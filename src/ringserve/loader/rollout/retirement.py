@@ -2,7 +2,7 @@
 
 A retired ring is silenced once every gateway has the fence, or once one of its own agents has and
 the lease that the others may still hold has run out. With neither, it is silenced once the lease of
-any gateway that lacks the fence has run out. Forgetting a gateway proves nothing.
+any gateway that lacks the fence has run out. Forgetting a gateway only starts that count.
 
 A gateway that has booted again may be a clone, whose original still holds a lease. So its earlier
 boot counts as a gateway that lacks the fence, for the rings of that time and until that lease ends.
@@ -45,7 +45,7 @@ def confirm(review: Review) -> None:
 
 def _count_time(review: Review) -> None:
     state = review.state
-    if not (state.unsilenced or state.gateways_unfenced or state.reboots):
+    if not (state.unsilenced or state.gateways_unfenced or state.reboots or state.departures):
         review.counted_at = None
     elif review.counted_at is None:
         review.counted_at = review.now
