@@ -367,3 +367,18 @@ def test_a_full_backlog_does_not_refuse_a_resumed_stream():
     other.ask("x"), other.call("hung_up", 1)  # The stream has that client's number.
     assert any(other.ask("x" * 9000).error for _ in range(500))
     assert not other.send(cut.events[1][0]).client.error
+
+
+def test_a_stream_that_its_paused_head_does_not_hold_waits_as_one_that_was_never_cut():
+    ring = load(1, a=SERVING)
+    cut, other = Gateway(ring, seed=0).send().run([b" a", b" b"], end=False), Gateway(ring)
+    other.core.heard_horizon(0)
+    [asked] = other.send(cut.events[1][0]).sent[Resume]
+    other.silence(1, "a")
+    other.wait(20)
+    other.hear(Ended(asked.ring, asked.session, "not_held"))
+    other.wait(1)
+    assert not other.client.error
+    other.report(1, "a")
+    other.wait(1)
+    assert other.run([b" a", b" b", b" c"]).client.text == " c"

@@ -40,7 +40,10 @@ class Deadlines:
                 return ApiError("overloaded", text)
         elif draft is None and request.state is not State.LOOKING_UP:
             is_patient = request.is_flex and request.fixed in (None, *self._rings.generations)
-            if idle_s > self._limits.queue_s and not (is_patient or self.ring_is_coming(request)):
+            # A stream that its head no longer holds waits as long as one that was never cut.
+            is_under_way = bool(request.arrival.position and request.session)
+            most_s = max(self._limits.queue_s, self._limits.stall_s * is_under_way)
+            if idle_s > most_s and not (is_patient or self.ring_is_coming(request)):
                 return self._no_ring(request)
         elif request.question and self._now - request.asked_at > self._limits.queue_s:
             text = "the store cannot bind the Idempotency-Key now; try again, or send none"
