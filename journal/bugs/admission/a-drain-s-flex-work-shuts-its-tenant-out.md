@@ -8,9 +8,10 @@ Found by an independent tester, a model: `record2`, find 4, `reload-lets-flex-wo
 
 **Fix.** No flex work counts against an ordinary request. A drain promotes a paused session only into a free place, or if none of that tenant's runs on the draining head.
 
-**What else was weighed.** A promoted session could become flex work again when its tenant needs the place. It would have to rest first, a state that the choices of one request already use to wait for each other. We did not build that.
+That left a known issue: a promoted session did not pause, so a tenant could have twice its limit. Now it is preempted and becomes flex work again while its tenant is beyond a limit.
+Prompts that waited for its rows then read them themselves. This second part ran only in simulation.
 
-**Test.** `test_a_drain_s_flex_work_does_not_shut_its_tenant_s_other_requests_out`.
+**Tests.** `test_a_drain_s_flex_work_does_not_shut_its_tenant_s_other_requests_out`, and the last four of `tests/head/test_allowance.py`.
 
-**Cost.** A promoted session does not pause, so in a drain a tenant can be beyond its limit by those that it has. That is one if it stays at its limit, and at worst the limit again. It is a known issue, with an expected failure.
+**Cost.** One flex session of each tenant always goes on, so in a drain a tenant can be beyond its limit by that one.
 A drain lasts longer while the tenant's other requests leave its flex work few places.

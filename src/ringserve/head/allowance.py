@@ -3,7 +3,7 @@
 - The count is over both tiers, and over all the ring's generations and placements.
 - An ordinary request is refused at a limit, but never because of flex work, which gives way to it.
 - Flex work starts only below the limits, and pauses while its tenant is beyond them.
-- Flex work that a drain has promoted can no longer give way. It counts only against more flex work.
+- So does flex work that a drain has promoted, but for one session, or the drain might never end.
 - Gateways tell what is held under heads on other hosts: see `gateway.allowances`.
 """
 
@@ -42,6 +42,9 @@ class Allowance:
     def promote(self, session: Session) -> None:
         self._promoted = [*self._running_promoted(), session]
 
+    def demote(self, session: Session) -> None:
+        self._promoted.remove(session)
+
     def held(self, name: str, *, with_flex: bool) -> Holdings:
         """Under all the heads on this host."""
         held = NOTHING
@@ -60,7 +63,7 @@ class Allowance:
 
     def _promoted_of(self, name: str) -> Holdings:
         own = (each for each in self._running_promoted() if each.request.tenant == name)
-        return sum((Holdings(1, len(each.tokens)) for each in own if not each.rests), NOTHING)
+        return sum((Holdings(1, len(each.tokens)) for each in own if _counts(each)), NOTHING)
 
     def is_used_up(self, name: str, share: Share) -> bool:
         """Whether the tenant's next flex session must wait."""
@@ -78,8 +81,31 @@ class Allowance:
                     break
                 yield session
 
+    def promoted_surplus(self) -> Iterator[Session]:
+        """The promoted sessions that must give way, each once the one before it has."""
+        within: set[str] = set()
+        for session in reversed(list(self._running_promoted())):
+            name = session.request.tenant
+            if session.gives_way or (name not in within and self._is_surplus(session)):
+                yield session
+            elif not session.rests:
+                within.add(name)
+
+    def _is_surplus(self, promoted: Session) -> bool:
+        name = promoted.request.tenant
+        share = tenant.share if (tenant := self.flex.get(name)) else promoted.request.share
+        if promoted.rests or not share.is_limited or (here := self.flex_work(name).sessions) < 2:
+            return False
+        held = self._with_flex(name)
+        share = Share(sessions=share.sessions) if held.sessions == here else share
+        return share.is_reached_by(held - Holdings(1, len(promoted.tokens)))
+
     def _with_flex(self, name: str) -> Holdings:
         return self.held(name, with_flex=True) + self.elsewhere.get(name, NOTHING)
 
     def _running_promoted(self) -> Iterator[Session]:
         return (each for each in self._promoted if each.state is not State.CLOSED)
+
+
+def _counts(promoted: Session) -> bool:
+    return not (promoted.rests or promoted.gives_way)

@@ -89,6 +89,12 @@ def _microbatch(epoch: Epoch) -> list[Span]:
 
 def unstarve(work: Work, served_s: float, stall_s: float) -> None:
     """Keep a drain moving, however much other work there is. The oldest sessions go first."""
+    for session in work.allowance.promoted_surplus():
+        session.gives_way = True
+        if session.started and session.state is not State.PREEMPTED:
+            work.allocator.preempt(session)
+        if session.state is State.WAITING:
+            work.demote(session)
     if work.drained_s < min(PATIENCE_S, PATIENT_STALL * stall_s):
         return
     tenant = work.tenants.named(OWN_TENANT, PROMOTED)

@@ -127,10 +127,11 @@ class Session(Whole):
     __slots__ = (
         "_digests", "_shared_digests", "attachment", "attempt", "began", "blocks", "borrowed_rows",
         "choice", "deadline", "ending", "entry_prefix", "expected_rows", "first_sent_at", "flags",
-        "group", "has_spilled", "is_under_way", "lacks_room", "lane", "lender", "lent_rows",
-        "max_tokens", "most_rows", "opened_at", "priority", "progress_mark", "reached", "read_at",
-        "rests", "resumed", "returned", "sample_flags", "saved", "seat", "seats", "sent", "serial",
-        "shared_blocks", "silent_since", "spilled_blocks", "tenant", "token_due", "tokens",
+        "gives_way", "group", "has_spilled", "is_under_way", "lacks_room", "lane", "lender",
+        "lent_rows", "max_tokens", "most_rows", "opened_at", "priority", "progress_mark", "reached",
+        "read_at", "rests", "resumed", "returned", "sample_flags", "saved", "seat", "seats", "sent",
+        "serial", "shared_blocks", "silent_since", "spilled_blocks", "tenant", "token_due",
+        "tokens",
     )  # fmt: skip
 
     def __init__(self, gateway: int, request: Open, tenant: Tenant, served_s: float) -> None:
@@ -157,6 +158,8 @@ class Session(Whole):
         self.choice: Choice | None = None
         self.seats = 1
         """What it counts as in the limits on sessions: itself, and the choices that await it."""
+        self.gives_way = False
+        """A drain has promoted it, and it will be flex work again once its rows are back."""
         self.is_under_way = False
         """Another session of its request has begun, so no wait gets it refused."""
         self.lender: Session | None = None
@@ -293,7 +296,7 @@ class Session(Whole):
         """Whether its tenant has too much under way for it to start, whatever the room."""
         if self.is_flex:
             return self.tenant.is_at_its_limit
-        return self.tenant.is_slowed and self.refusable
+        return self.gives_way or (self.tenant.is_slowed and self.refusable)
 
     @property
     def unsent_rows(self) -> int:

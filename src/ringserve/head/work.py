@@ -131,6 +131,24 @@ class Work:
         self.room.add(session)
         self.queues.enqueue(session)
 
+    def demote(self, session: Session) -> None:
+        """Make a promoted session that holds no blocks flex work again."""
+        self.allowance.demote(session)
+        self.allocator.turns.pop(session, None)
+        self.allocator.readers.remove(session)
+        for other in self.queues.waiting:
+            if other.lender is session:  # It must not wait for flex work.
+                other.lender, other.lent_rows = None, 0
+                self.queues.recount(other)
+        self.devices.waiting.remove(session)
+        self.room.remove(session)
+        self.tenants.remove(session)
+        session.tenant = self.flex.get(session.request.tenant) or self.tenant_of(session.request)
+        session.priority, session.deadline = Priority.FLEX, -math.inf
+        session.lender, session.lent_rows, session.gives_way = None, 0, False
+        self.flex.add(session)
+        self.queues.enqueue(session)
+
     def continue_with(self, session: Session, token: int) -> None:
         """Take a token that does not end its answer."""
         session.tokens.append(token)
