@@ -14,6 +14,9 @@ A restore into PostgreSQL notes the backup's last term in the table `log_restore
 **A wrong guess.** Our first fix halted after any era that was cut short, and on PostgreSQL after any start without most copies. It passed both scripts, but 9 of 200 simulated runs failed:
 a sound store halted after a `forget`. We had wanted a field in the era's first record, but 0.14.0 reads that as a bare list of holders.
 
+A second tester, a model, showed that the fix looked for a backup only in the term just before its own, so one more crash hid it
+(`cut-forget-resumes-a-backup-in-silence.py`). It now looks at every term since the journal's last record.
+
 **Test.** `test_a_loader_that_dies_as_it_gives_up_the_lost_copies_still_halts`, with no backup's file, and `test_a_backup_on_the_other_loader_is_not_resumed_by_forgetting_the_holders`.
 
 **Cost.** Eras of 0.14.0 have either parity. If such a loader begins one and dies at once, a successor of 0.15.0 may halt without need, or go on as 0.14.0 would.

@@ -75,9 +75,7 @@ class PostgresStore(LoneStore):
     async def start(self) -> Writer:
         self._beating = asyncio.create_task(self._beat())
         writer = await until_one_ends(super().start(), self._yield_to_a_leader())
-        if writer.lost:
-            terms = await self.reader.call(partial(restored_terms, self.reader.copy))
-            writer.is_of_backup = writer.outline.at(writer.inherited).term in terms
+        writer.restored = await self.reader.call(partial(restored_terms, self.reader.copy))
         return writer
 
     async def _yield_to_a_leader(self) -> NoReturn:

@@ -72,8 +72,8 @@ class Writer:
         """The last index before this term."""
         self.lost = False
         """An operator let this term start without copies that may have had confirmed records."""
-        self.is_of_backup = False
-        """The log before this term is as some loader has restored it from a backup."""
+        self.restored: set[int] = set()
+        """The last term of each backup that any loader has put in a shared store."""
         self.cold_at = 0
         """The Unix time of the replicated store's last cold start that may follow a restore."""
         self.away: tuple[str, ...] = ()
