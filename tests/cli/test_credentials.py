@@ -2,10 +2,12 @@
 
 import asyncio
 import itertools
+import json
 import os
 import re
 import shutil
 import ssl
+import subprocess
 import sys
 from contextlib import suppress
 
@@ -254,3 +256,24 @@ def test_a_first_export_by_root_belongs_to_the_owner_of_its_folder(tmp_path):
     os.chown(target, 4242, 4242)
     credentials.export(Cluster(tmp_path), ["agent"], target, "h1")
     assert {path.stat().st_uid for path in target.rglob("*")} == {4242}
+
+
+@pytest.mark.parametrize("step", ["prepare", "switch"])
+@pytest.mark.parametrize("death", ["SIGINT", "SIGKILL"])
+def test_a_step_that_was_taken_in_silence_is_reported_by_the_next_run(tmp_path, step, death):
+    credentials.issue(tmp_path)
+    Settings("id", ("127.0.0.1:1",)).write(tmp_path)
+    dies = (
+        "import signal; from ringserve.protocol import credentials as c; real = c.rotate; "
+        "signal.signal(signal.SIGINT, signal.default_int_handler); "
+        f"c.rotate = lambda cluster: (real(cluster), signal.raise_signal(signal.{death})); "
+    )
+
+    def rotate(first=""):
+        words = "credentials", "rotate", "--json", "--cluster", tmp_path
+        program = [sys.executable, "-c", f"{first}import ringserve.__main__", *words]
+        return subprocess.run(program, capture_output=True)
+
+    for each in "prepare", "switch", "finish":
+        assert each != step or rotate(dies).returncode
+        assert json.loads(rotate().stdout)["step"] == each

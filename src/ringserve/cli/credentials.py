@@ -1,6 +1,8 @@
 """`ringserve credentials`: hand each machine its own role's credential, and replace them all."""
 
 import argparse
+import signal
+import sys
 import time
 from pathlib import Path
 
@@ -13,12 +15,17 @@ from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.operator import Status
 from ringserve.system.errors import RingserveError
+from ringserve.system.files import sync_folder, write_durably
 
 HANDSHAKES_END_S = 1.0
 """Between the steps of --all, so that a handshake under way does not straddle two of them."""
 STORE_FOLLOWS_S = 20.0
 """The same pause with a replicated store, so that every member has applied the step."""
 OF_THE_LOG = "halted", "awaiting_copies", "copies_away", "store_down", "store_lost"
+UNREPORTED = "credentials/unreported-step"
+"""Names a step from before it is taken until the operator has been told of it."""
+BEFORE: dict[credentials.Step, credentials.Step] = {"switch": "prepare", "finish": "switch"}
+"""Machines that miss one of these steps are cut off by the next. None is, by a new rotation."""
 NEWS = {
     "prepare": "Step 1 of 3: the new authority is trusted beside the old.",
     "switch": "Step 2 of 3: links move to the new credentials.",
@@ -94,6 +101,7 @@ def run(args: argparse.Namespace) -> None:
     step = _rotate(cluster)
     while args.all and step != "finish":
         say(NEWS[step])
+        _note_reported(cluster)
         time.sleep(STORE_FOLLOWS_S if has_store else HANDSHAKES_END_S)
         step = _rotate(cluster)
     lines = [NEWS[step]]
@@ -101,6 +109,9 @@ def run(args: argparse.Namespace) -> None:
         then = "." if step == "finish" else ", and only then run this command again."
         lines.append(f"Export and copy the folder of every other machine{then}")
     show_result(args.json, {"step": step, "finished": step == "finish"}, *lines)
+    sys.stdout.flush()
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # A run that fails must be safe to repeat.
+    _note_reported(cluster)
 
 
 def _check_that_all_are_heard(status: Status) -> None:
@@ -129,9 +140,20 @@ def _include(cluster: Cluster, store: Path) -> None:
 
 
 def _rotate(cluster: Cluster) -> credentials.Step:
+    """Take the next step, or only complete the last if its run ended before it could report it."""
     if (link := cluster.folder / rotation.STORE).is_symlink() and not link.exists():
         raise RingserveError(f"{link.readlink()} is gone; pass --store-folder, or delete {link}")
     rotation.follow(cluster.folder)
-    step = credentials.rotate(cluster)
+    step, note = credentials.next_step(cluster), cluster.folder / UNREPORTED
+    if note.exists() and note.read_text(errors="replace") == BEFORE.get(step):
+        return BEFORE[step]
+    write_durably(note, step.encode())
+    credentials.leave_to_owner(note)
+    credentials.rotate(cluster)
     rotation.follow(cluster.folder)
     return step
+
+
+def _note_reported(cluster: Cluster) -> None:
+    (note := cluster.folder / UNREPORTED).unlink(missing_ok=True)
+    sync_folder(note.parent)
