@@ -34,6 +34,8 @@ from ringserve.system.errors import RingserveError
 from ringserve.system.files import sync_folder, write_durably
 
 RECORD = SETTINGS / "deployed.json"
+TO_RESTART, TO_STOP = "is yet to be restarted", "is yet to be stopped"
+"""How an installer's line ends for a unit that `--only` has left out of date."""
 START_S = 60.0
 STEADY_S = 4.0
 """A service must listen this long. A balancer then has a gateway back before the next stops."""
@@ -129,13 +131,15 @@ def install(machine: Machine, system: Files, only: str = "") -> Iterator[str]:
         )
     if system.systemctl("is-active", LOADER_UNIT) == "active":
         journal.check_new_url(system.root, machine)
-    services = {unit: wanted for unit, wanted in machine.services.items() if only in unit}
-    held = {str(UNITS / unit) for unit in machine.services.keys() - services.keys()}
+    held = {str(UNITS / unit) for unit in machine.services if only not in unit}
 
     def save() -> None:
         _put(system, str(RECORD), File(msgspec.json.format(msgspec.json.encode(record))))
 
     for unit in [unit for unit in reversed(record.services) if unit not in machine.services]:
+        if only not in unit:
+            yield f"{unit} {TO_STOP}"
+            continue
         yield f"stopping {unit}; its data stays"
         system.systemctl("disable", "--now", unit)
         del record.services[unit]
@@ -156,7 +160,8 @@ def install(machine: Machine, system: Files, only: str = "") -> Iterator[str]:
         record.replaced.pop(path, None)
         if has_changed:
             yield f"wrote {path}"
-    for path in sorted(record.files.keys() - machine.files.keys()):
+    has_leftovers = record.services.keys() - machine.services.keys()  # They need their files.
+    for path in () if has_leftovers else sorted(record.files.keys() - machine.files.keys()):
         system.at(path).unlink(missing_ok=True)
         del record.files[path]
         record.replaced.pop(path, None)
@@ -165,8 +170,12 @@ def install(machine: Machine, system: Files, only: str = "") -> Iterator[str]:
     _link(system.at(PROGRAMS / "current"), machine.release)
     _link(system.at("/usr/local/bin/ringserve"), f"{PROGRAMS}/current/bin/ringserve")
     system.systemctl("daemon-reload")
-    for unit, wanted in services.items():
+    for unit, wanted in machine.services.items():
         running = record.services.get(unit)
+        if only not in unit:
+            if running != wanted:
+                yield f"{unit} {TO_RESTART}"
+            continue
         if not running or system.systemctl("is-active", unit) != "active":
             running = Service("")
         system.systemctl("enable", "--force", unit)

@@ -4,6 +4,7 @@
 - Unhealthy nodes go first, and each step must end healthy before the next begins. So a second run
   finishes the first, and a release that does not work can be taken back.
 - A ring is drained first if another can answer. Otherwise its streams wait for it.
+- An agent, gateway or balancer that a machine no longer has is stopped last.
 - If this release has other rules for prompts, its loader retires every generation as it starts.
   So all rings are drained, and the loaders go last.
 """
@@ -21,6 +22,7 @@ from ringserve.backends.features import RULES
 from ringserve.client.control import Control
 from ringserve.client.link import NoLoaderError, RefusedError
 from ringserve.deploy import folder
+from ringserve.deploy.install import TO_RESTART, TO_STOP
 from ringserve.deploy.inventory import Inventory
 from ringserve.loader.review import listed
 from ringserve.protocol.operator import Fetched, GetLoad, RingRow, Status
@@ -49,6 +51,8 @@ class Upgrade:
         self._machines = {name: role.machines for name, role in inventory.roles.items()}
         drained = path / DRAINED
         self._drained = set(drained.read_text().split() if drained.exists() else ())
+        self._said: dict[str, str] = {}
+        """The output of each machine's last installer, which names what that has left undone."""
 
     def run(self) -> None:
         if (release := self._inventory.files["wheel"].name.split("-")[1]) != __version__:
@@ -59,6 +63,9 @@ class Upgrade:
         has_other_rules = self._has_other_rules()
         self._say(f"copying ringserve {__version__} to every machine")
         self._install("none", list(self._inventory.hosts))
+        self._check_removed_agents()
+        # Nodes no longer dial these, so they must not take the lead.
+        self._install("loader", self._left("loader", TO_STOP))
         if has_other_rules:
             self._say("this release's answers may differ, so the models will be loaded again")
             self._drain(self._machines["agent"], force=True)
@@ -71,6 +78,22 @@ class Upgrade:
             self._roll(role, only_ill=False)
         self._install("balancer", self._machines["balancer"])
         self._await("a load under way", lambda: self._control.status().progress)
+        self._check_removed_agents()  # A ring may have moved to one meanwhile.
+        for name in [name for name, said in self._said.items() if TO_STOP in said]:
+            self._say(f"stopping the roles that {name} no longer has")
+            self._install("", [name])
+
+    def _left(self, role: str, undone: str) -> list[str]:
+        line = f"ringserve@{role}.service {undone}"
+        return sorted(name for name, said in self._said.items() if line in said)
+
+    def _check_removed_agents(self) -> None:
+        removed = set(self._left("agent", TO_STOP))
+        if removed and (used := removed & {each.host for each in self._control.status().stages}):
+            raise RingserveError(
+                f"stopped, since stages run on {listed('machine', sorted(used))}, which [agent] "
+                "no longer lists. Move them with `ringserve replace`, or list those machines again"
+            )
 
     def _has_other_rules(self) -> bool:
         numbers = {ring.generation for ring in self._control.status().rings}
@@ -87,7 +110,9 @@ class Upgrade:
             left.difference_update(names)
 
     def _step(self, role: str, names: Sequence[str], *, is_ill: bool) -> None:
-        if self._outdated(role, names) and not is_ill:
+        # A node that has this release restarts too if its settings or its build have changed.
+        has_changed = set(names).intersection(self._left(role, TO_RESTART))
+        if (has_changed or self._outdated(role, names)) and not is_ill:
             self._await("the others", lambda: "; ".join({*self._ills(role).values()}))
             if role == "agent":
                 self._drain(names, force=False)
@@ -148,12 +173,13 @@ class Upgrade:
         def run(name: str) -> None:
             ssh = "ssh", "-o", "BatchMode=yes", f"root@{self._inventory.hosts[name]}"
             with (self._folder / "machines" / f"{name}.sh").open() as script:
-                words = *ssh, "sh", "-s", "--", "--only", role
+                words = *ssh, "sh", "-s", "--", *(("--only", role) if role else ())
                 done = subprocess.run(words, stdin=script, capture_output=True, text=True)
             if done.returncode:
                 raise RingserveError(f"stopped at {name}, whose installer failed:\n{done.stderr}")
+            self._said[name] = done.stdout
 
-        if names and role != "none":
+        if names and role not in ("none", ""):
             self._say(f"installing {listed(role, names)}")
         with ThreadPoolExecutor(AT_ONCE) as threads:
             list(threads.map(run, names))
