@@ -52,7 +52,8 @@ class Hosts:
             self.addresses[name] = advertised(listener, None)
             for work in courier.run(), serve(identity, listener, None, take_weights=courier.take):
                 self.running.append(self.tasks.create_task(work))
-        routes = dict.fromkeys(range(99), Route(more.pop("depth", len(ahead)), tuple(ahead)))
+        route = Route(more.pop("depth", len(ahead)), tuple(ahead), tuple(more.pop("behind", "")))
+        routes = dict.fromkeys(range(99), route)
         needs = None if layers is None else frozenset(layers)
         grant = SIGNER.grant("agent", name, pin.inventory.digest(), needs or frozenset())
         more = {"grant": grant, "signers": SIGNER.signers} | more

@@ -68,6 +68,21 @@ async def test_no_transfer_through_a_slow_standby_is_waited_out(tmp_path, web):
     assert web.sent < 21e6
 
 
+@pytest.mark.slow
+@in_a_loop
+async def test_a_host_whose_source_hangs_asks_its_peers_again_before_that_source(tmp_path, web):
+    asked = []
+    with Web(web.folder) as hung:
+        hung.allowance = 0
+        hung.admits = lambda request: not asked.append((request.path, request.headers["Range"]))
+        async with some_hosts(tmp_path) as hosts:
+            hosts.tell("b", web.model, web.pin, None)
+            hosts.tell("a", web.model, web.pin, [1], behind="b", private_url=f"{hung.url}/v7")
+            await hosts.fetch("b", web.model, web.pin, [1], ahead="a", limit_s=10)
+            assert not lacks(await hosts.whole("a"), web.pin, [1])
+    assert asked and len(asked) == len(set(asked))
+
+
 @in_a_loop
 async def test_only_what_a_host_lacks_is_sent(tmp_path, web):
     own = shutil.copytree(web.folder / "v7", tmp_path / "a" / "v7")

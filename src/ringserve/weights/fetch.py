@@ -293,7 +293,7 @@ class Fetch:
         share = self.choices.share
         piece, url = arrival.place.piece, share.private_url or supplier.name
         if url not in self._sources:
-            self._sources[url] = Source(url)
+            self._sources[url] = Source(url, has_rivals=True)
         rest = piece.offset + arrival.written, piece.size - arrival.written, chunk_bytes(piece.size)
         self._window.transfers += 1
         arrival.can_go_on = False

@@ -84,7 +84,10 @@ class Version(Struct, frozen=True):
 class Source:
     """The files under one URL. All but `stream` wait out an outage of up to `patience_s`."""
 
-    def __init__(self, text: str, patience_s: float = 0, *, probing: bool = False) -> None:
+    def __init__(
+        self, text: str, patience_s: float = 0, *, probing: bool = False, has_rivals: bool = False
+    ) -> None:
+        """With `has_rivals`, a request that times out is not repeated, so that peers are asked."""
         self.url = public(text)
         url = split_url(text)
         self.is_bucket = url.scheme in _KEYS
@@ -97,7 +100,7 @@ class Source:
             login = unquote(url.username or ""), unquote(url.password or "")
             if url.scheme in ("http", "https") and not url.username:
                 login, self._netrc_note = _netrc_login(url.hostname or "")
-            self._store = _open(url, self.url, *login, probing)
+            self._store = _open(url, self.url, *login, probing, has_rivals)
 
     @contextmanager
     def _naming(self, name: str) -> Iterator[None]:
@@ -234,13 +237,17 @@ def _netrc_login(host: str) -> tuple[tuple[str, str], str]:
     return (entry.get("login", ""), entry.get("password", "")), f"; the password came from {path}"
 
 
-def _open(url: SplitResult, plain: str, user: str, password: str, probing: bool) -> Any:
+def _open(
+    url: SplitResult, plain: str, user: str, password: str, probing: bool, has_rivals: bool
+) -> Any:
     from obstore.store import GCSStore, HTTPStore, S3Store
 
     client: Any = {"timeout": timedelta(days=1), "read_timeout": timedelta(seconds=SILENT_S)}
     how: Any = {"client_options": client, "retry_config": {"max_retries": 3}}
     if probing:
         client["timeout"] = how["retry_config"]["retry_timeout"] = timedelta(seconds=PROBE_S)
+    elif has_rivals:
+        how["retry_config"]["retry_timeout"] = timedelta(seconds=SILENT_S - 1)
     if url.scheme == "s3":
         _check_aws_settings(has_own_keys=bool(user))
     if url.scheme == "s3" and user:
