@@ -350,3 +350,20 @@ def test_a_new_leader_that_has_its_log_moves_a_stage_though_most_nodes_are_down(
     world.run(10)
     lose(world, "h2", 60)
     assert world["h7"].running()
+
+
+@pytest.mark.parametrize("another_leads", [False, True])
+def test_a_forget_beside_the_log_lapses_once_another_loader_has_led(another_leads):
+    world, _ = loaded()
+    world["h1"].up = False
+    restart_with_no_log(world)
+    assert world.ask(op.Forget("agent", "h1")) == op.Done()
+    if another_leads:
+        of_the_standby, world.pending = world.pending, []
+        world["h1"].up = True
+        start_the_log(world)
+        world.run(60)
+        world["h1"].up, world.pending = False, of_the_standby
+    start_the_log(world)
+    world.run(1)
+    assert ("h1" in world.core.state.agents) == another_leads

@@ -157,6 +157,7 @@ class Loader:
         """False while the shell reads a later log than `state`'s. A recovery waits for that."""
         self.signer = signer
         self._confirmed_term = 0
+        self._inherited_at = state.written_at
         self._journal = Journal(state, next_term(state.term, chance), unix_time)
         self.fleet = Fleet()
         self.sharing = Sharing(signer)
@@ -333,11 +334,14 @@ class Loader:
         self._journal.write(records.NumbersRaised(0, int(self._journal.unix_time) + 1))
 
     def repeat(self, events: Iterable[operator.Event]) -> None:
-        """Apply the unloads and forgets that `pending.json` took before the log started."""
+        """Apply the unloads and forgets that `pending.json` took before the log started.
+
+        A forget lapses once another loader has led without it, since its node may have returned.
+        """
         for event in events:
             if event.action == records.KEY_OF_FORGET:
                 self._journal.write(records.ChangeBegan(int(event.detail)))
-            else:
+            elif event.action != "forget" or event.at > self._inherited_at:
                 recovery.repeat(self._review, event)
 
     def heard_loaders(self, unloads: Iterable[operator.Event]) -> None:

@@ -106,6 +106,8 @@ class State(Struct):
     """Likewise for a gateway that was forgotten, or whose name has passed to another machine."""
     has_lost_hosts: bool = False
     """Since the last halt a host has left, or another machine has taken its name."""
+    written_at: float = 0
+    """The Unix time of the last entry."""
 
     @property
     def term(self) -> int:
@@ -188,7 +190,7 @@ class State(Struct):
                 assert not ring.outgoing or ring.outgoing.next_id == ring.id
 
     def apply(self, entry: Entry) -> None:
-        self.sequence = entry.sequence
+        self.sequence, self.written_at = entry.sequence, entry.at
         match record := entry.record:
             case records.TermBegan():
                 if self.term_ends:
