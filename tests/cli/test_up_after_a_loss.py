@@ -153,3 +153,12 @@ def test_recover_stops_nothing_for_a_plan_that_a_host_cannot_run(cluster):
     refusal = command.communicate(timeout=HANG_S)[1]
     assert "nothing was changed" in refusal and "cannot fetch the model" in refusal
     assert "halted" in cluster.problems() and cluster.stages() == stages
+
+
+def test_a_loader_removes_what_it_left_when_it_was_killed_in_a_backup(cluster):
+    cluster.up(cluster.plan(EAST))
+    cluster.kill("loader")
+    shutil.copytree(cluster.model(2), left := cluster.node("loader").state_dir / "backing-up")
+    cluster.restart("loader")
+    cluster.run("status", check=False)
+    assert not left.exists()

@@ -286,6 +286,7 @@ class LoaderNode:
         self._excuse = "is waiting for its store"
 
     async def run(self, listener: socket.socket, stop: asyncio.Event) -> None:
+        await self._backups.clear()
         links = serve(
             self._identity,
             listener,

@@ -34,13 +34,13 @@ class Backups:
         try:
             async with self._turn:
                 try:
-                    await self._clear()  # A loader that was killed may have left one.
+                    await self.clear()
                     await asyncio.to_thread(self._scratch.mkdir, 0o700)
                     await self._reader.back_up(self._scratch)
                     await asyncio.to_thread(_make_whole, self._scratch / "log.sqlite")
                     await _send_file(link, self._scratch / "log.sqlite")
                 finally:
-                    await self._clear()
+                    await self.clear()
         except (OSError, StoreError, sqlite3.Error) as error:
             link.send(Failure(f"the log cannot be copied to {self._scratch}: {error}"))
         else:
@@ -48,7 +48,8 @@ class Backups:
         finally:
             pulses.cancel()
 
-    async def _clear(self) -> None:
+    async def clear(self) -> None:
+        """Also for a loader that starts, since it may have been killed in a backup."""
         await asyncio.to_thread(shutil.rmtree, self._scratch, ignore_errors=True)
 
 
