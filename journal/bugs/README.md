@@ -307,6 +307,10 @@ and not all of those have an entry.
 - [A loader with a turn on a former primary kept the nodes that dialled it](store/turn-on-a-former-primary-keeps-nodes.md)
 - [`unload` waited while PostgreSQL was down or full](store/unload-waits-for-postgresql.md)
 - [A zeroed sector in a copy of the log crashed its node at every start](store/zeroed-sector-crashes-a-node.md)
+- [A standby applied an old `forget` whenever it next led](store/stale-forget-of-a-standby.md)
+- [A loader that was killed in a backup kept a second copy of the log](store/killed-backup-leaves-its-copy.md)
+- [The guide to `recover` had the latest log deleted](store/the-guide-deleted-the-latest-log.md)
+- [`recover --take-back` did not foretell an outage](store/take-back-hid-an-outage.md)
 - [A crash in mid-commit and a damaged rollback journal left a wrong cache](store/damaged-rollback-journal.md)
 - [etcd logged its own version in the middle of a test](store/etcd-logs-its-version-during-a-test.md)
 - [A slow etcd got a large commit again and again](store/large-commit-is-sent-again-and-again.md)
@@ -794,6 +798,7 @@ and not all of those have an entry.
 - [An upgrade from 0.10.0 fenced a long journal, and never converted it](upgrades/long-journal-is-never-converted.md)
 - [A second upgrade from 0.10.0 preferred the first try's log](upgrades/second-upgrade-takes-a-stale-log.md)
 - [With a slip in `url_file`, the installers stopped every loader and succeeded](upgrades/slip-in-the-url-stops-every-loader.md)
+- [`deploy upgrade` stopped or restarted nodes with no drain](upgrades/upgrade-restarts-with-no-drain.md)
 - [A stream that moved between the releases lost a log probability, or repeated its ids](upgrades/resumed-stream-changes-its-layout.md)
 - [0.14.0's `batch` saved errors for lines that the new command had got answered](upgrades/older-batch-saves-errors.md)
 - [The tests of stored clusters changed with the date](upgrades/tests-aged-with-their-stored-clusters.md)
@@ -848,6 +853,7 @@ and not all of those have an entry.
 - [Requests with several choices were missing from the token gap metric](commands/several-choices-have-no-token-gaps.md)
 - [`history` failed for good once all loads added up to 16 MiB](commands/history-outgrows-its-message.md)
 - [A repeated keyed `forget` acted again](commands/repeated-forget-acts-again.md)
+- [A repeated `credentials rotate` skipped a step](commands/rotation-step-taken-in-silence.md)
 - [The manual's `lm_eval` command got a 401](commands/scoring-snippet-sends-no-key.md)
 - [A swap's time left ran out early, and then counted up](commands/swap-s-time-left-counts-up.md)
 - [`bench` crashed if its meters started after a short window had ended](commands/bench-divides-by-an-empty-window.md)
@@ -903,6 +909,7 @@ and not all of those have an entry.
 - [A plan whose source had gone could hardly be amended](weights/amendment-needs-its-source.md)
 - [Three fetches failed though the weights could be had](weights/fetch-fails-while-it-could-go-on.md)
 - [The weights for a rollback were lost with a replaced host](weights/rollback-lost-with-a-replaced-host.md)
+- [A host whose source hung did not ask its peers again](weights/hung-source-hides-the-peers.md)
 - [New weights under an old manifest and the same validator were not noticed](weights/same-validator-kept-old-weights.md)
 - [A standby with a slow link set the pace of every load](weights/slow-standby-sets-the-pace.md)
 - [A starved host sets the pace of its chain](weights/starved-host-sets-the-pace.md)

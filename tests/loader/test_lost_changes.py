@@ -55,3 +55,17 @@ def test_a_change_that_the_log_has_and_every_node_missed_is_not_lost(shown):
         world[name].known = known
     world.restore_latest()
     assert world.ask(op.GetOffer()).lost_changes == ()
+
+
+@pytest.mark.parametrize("shown", ["generation 2 was promoted", "generation 2 was held at 50%"])
+def test_the_offer_foretells_the_outage_of_a_canary_whose_base_is_retired(shown):
+    world, backup = changed_since_a_backup(shown)
+    world.restore(backup)
+    world.run(3)
+    foretold = world.ask(op.GetOffer()).held_alone
+    assert world.recover(taken_back=(shown,)) == op.Done()
+    world.run(10)
+    assert foretold == (2,) * ("no_ring" in world.problems()) == (2,) * ("promoted" in shown)
+    assert not isinstance(world.ask(op.Promote(2, force=True)), op.Failure)
+    world.run(10)
+    assert "no_ring" not in world.problems()

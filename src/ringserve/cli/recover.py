@@ -94,6 +94,7 @@ def run(args: argparse.Namespace) -> None:
     taken_back = () if given or (args.yes and not args.take_back) else offer.lost_changes
     client.call(Recover(offer.version, *agreed, taken_back, offer.log, **signed), Done)
     notes = tuple(f"Taken back, for you to repeat: {change}." for change in taken_back)
+    notes += () if given else _outages(offer)
     return _finish(client, args, given, [load.generation for load in offer.loads], notes)
 
 
@@ -190,8 +191,17 @@ def _shown(offer: Offer) -> list[str]:
     if offer.lost_changes:
         lines.append("Nodes remember later changes, which a recovery takes back:")
         lines += (f"  {change}" for change in offer.lost_changes)
+    lines += _outages(offer)
     lines.append("Any later commit is given up, also if a node that is away has a copy of it.")
     return lines
+
+
+def _outages(offer: Offer) -> tuple[str, ...]:
+    return tuple(
+        f"Generation {number} is held, and its model has no other. Requests outside its share "
+        f"get 503 from the recovery until you run `ringserve promote {number}`."
+        for number in offer.held_alone
+    )
 
 
 def _check_hosts(client: Client, plan: Plan, pin: Pin) -> None:

@@ -328,6 +328,8 @@ class Offer(Struct, frozen=True, tag=True):
     """Later changes to `loads` that nodes in contact remember, and a recovery would take back."""
     log: tuple[int, ...] = ()
     """The rank of the log that has `loads`, while the loader awaits other copies."""
+    held_alone: tuple[int, ...] = ()
+    """The held generations among `loads` whose model has no other to take the rest."""
 
 
 class Prefetch(Struct, frozen=True, tag=True):

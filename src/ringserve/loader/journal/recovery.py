@@ -187,7 +187,10 @@ def offer(review: Review, request: operator.GetOffer | operator.Recover) -> oper
     later = tuple(load.generation for load in _later(review))
     lost = lost_changes.described(state, (n.known for n in review.fleet.joined() if n.known))
     nodes = named["gateway"], named["agent"], tuple(absent)
-    return operator.Offer(state.halted, version, kept, *nodes, later, lost, review.fleet.latest_log)
+    served = {live.lineage for live in state.live.values() if live.load.share is None}
+    alone = tuple(live.generation for live in state.live.values() if live.lineage not in served)
+    latest = review.fleet.latest_log
+    return operator.Offer(state.halted, version, kept, *nodes, later, lost, latest, alone)
 
 
 def check(review: Review, request: operator.Recover) -> operator.Offer:
