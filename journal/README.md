@@ -261,6 +261,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The tests that were changed for 0.11.0](reviews/tests-changed-for-0.11.0.md) | 2027-01-10 |  |
 | [The limits, reviewed](reviews/limits-reviewed.md) | 2027-01-09 |  |
 | [What became of each bug](reviews/what-became-of-each-bug.md) | 2027-01-09 |  |
+| [What became of the known bugs of 0.14.0](reviews/the-known-bugs-of-0.14.0.md) | 2027-01-10 |  |
 | [A record of the one log under faults](reviews/record-of-the-one-log.md) | 2027-01-10 |  |
 | [Weights and requests of 0.11.0, in use](reviews/weights-and-requests-in-use.md) | 2027-01-10 |  |
 | [The independent check of 0.14.0](reviews/check-of-0.14.0/README.md) | 2027-01-10 | Flex work, native links, upgrades and `batch` |

@@ -25,12 +25,12 @@ These were left as they are. Each failed only with several times more work than 
 |---|---|
 | `test_800_streams_cross_a_reload_with_none_failed` | On two shared cores the gateway got 15% of one, its ticks were up to 0.8 s late, and it rightly answered `gateway_full` |
 | `test_shards_together_open_the_conversations_of_one_client` | Its errors were not captured. It may have been the bug in `bench`, but its clients must also start within 15 s |
-| `test_a_stream_goes_on_at_the_other_gateway_after_its_last_whole_event`, in Node | Seen once, and not traced. Its client takes 1 s for silence |
-| `test_a_sick_host_gives_way_to_the_standby_and_no_stream_is_lost`, with a slow stage | Seen once, while every host was starved and paused, and not traced. A move needs one host to stand out |
-| `test_every_loader_gets_each_record_and_a_successor_goes_on` | Seen once. A standby took over during its first appends, one of which has 5 MB. That takes 2.5 s with no commit |
+| `test_a_stream_goes_on_at_the_other_gateway_after_its_last_whole_event`, in Node | Seen once. Later reproduced and [fixed in the example](../bugs/clients/node-takes-its-own-pause-for-silence.md) |
+| `test_a_sick_host_gives_way_to_the_standby_and_no_stream_is_lost`, with a slow stage | Seen once, while every host was starved and paused. Later reproduced with 8 and with 20 busy loops on its two cores: no move came in 60 s, and a log showed that the loader never compared the stages' costs. That is its rule while most hosts are starved, as the guide to failures says. With the same pauses and no busy loops, the host moved after 7 and 8 s |
+| `test_every_loader_gets_each_record_and_a_successor_goes_on` | Seen once. A standby took over during its first appends, one of which has 5 MB. Later reproduced and [fixed in the product](../bugs/store/large-commit-is-sent-again-and-again.md) |
 | `test_the_runbook_works_from_top_to_bottom` | Its one earlier failure left no log, and two disturbed runs passed. Its `status --check` fails on any problem that a starved machine adds |
 
-**Not tried.** Most slow tests were not run. Five stored clusters in `tests/migrate/written` pass the age of one day on 2027-01-11, and their tests then take other branches. No run was made at that age.
+**Not tried.** Most slow tests were not run. The stored clusters in `tests/migrate/written` were later [run at other ages](../bugs/upgrades/tests-aged-with-their-stored-clusters.md).
 
 ## Counting descriptors in a shared process
 
