@@ -105,6 +105,22 @@ def test_a_receipt_changes_nothing_that_the_store_s_log_has(books):
     assert (books.bill(), books.gaps()) == ([(10, 3, 1)], "")
 
 
+def test_an_export_after_the_recovery_leaves_out_nothing_at_a_takeover(books):
+    """The node has missed the answer that called its log late, and that booking is then lost."""
+    lose_the_store_without(books)
+    books.silent = {"g"}
+    books.deliver(ended(1, "completed", began=books.now))
+    books.checkpoint(10)
+    books.accept_all()
+    assert not books.bill(until=books.now)
+    run = books.runs["g"]
+    books.receipts["g"].note_export(books.now, {run: books.positions[run]})
+    books.change_leader()
+    books.silent.clear()
+    books.checkpoint(10)
+    assert books.bill() == [(0, 3, 1)]
+
+
 def test_damaged_receipts_are_not_used(tmp_path):
     receipts.save(path := tmp_path / "receipts", kept := {1: Receipt((), NOW, 5)})
     data = path.read_bytes()

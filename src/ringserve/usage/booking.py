@@ -249,8 +249,8 @@ class Booking:
 
     def _without_exported(self, author: Account, entry: Entry, dated: float, until: float) -> Entry:
         """Leave out what a lost ledger had exported, if its period has closed again without it."""
-        until = min(until, self._head.closed)
-        if dated >= until or not self._head.lost_at or open_losses(self._db):
+        is_lost, until = until <= self._head.lost_at, min(until, self._head.closed)
+        if dated >= until or not is_lost or open_losses(self._db):
             return entry
         if (rest := without_facts_before(entry, until)) != entry:
             note_left_out(self._db, self._head, author)
