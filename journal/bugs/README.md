@@ -426,6 +426,8 @@ and not all of those have an entry.
 - [A resumed list of prompts had repeats that ran only once](usage/resumed-list-lost-its-cached-counts.md)
 - [A killed node lost its newest counts with its /dev/shm (fixed for hosts, and narrowed for gateways)](usage/running-rows-were-lost-with-shared-memory.md)
 - [After going back to 0.14.0, a crashed run's folder was never removed](usage/folder-outlived-going-back.md)
+- [One unreadable spare file kept a crashed run's gap open](usage/unreadable-spare-file-kept-a-gap-open.md)
+- [A cell's ledger booked without a pause, and past its capacity its details grew](usage/busy-ledger-never-paused.md)
 - [The ledger's process crashed as its loader's turn ended](usage/ledger-crashed-as-its-turn-ended.md)
 - [`usage --by request` lists one request under two names (documented)](usage/one-request-under-two-names.md)
 - [Under a slow clock, a final period had not ended](usage/slow-clock-called-a-final-period-unfinished.md)

@@ -392,6 +392,27 @@ def test_files_that_cannot_be_opened_for_a_while_are_named_and_not_lost(story, m
     story(tell)
 
 
+@pytest.mark.parametrize("memory", ["stays", "is emptied"])
+@pytest.mark.parametrize("name", ["receipts", "copy-{}.0", "copy-{}.streams"])
+def test_a_spare_file_that_can_never_be_read_keeps_no_dead_run_open(story, tmp_path, name, memory):
+    async def tell(world):
+        world.disk = log.Disk(memory=tmp_path)
+        async with world.agent() as reporter, reporter._in_round:
+            await run_stage(reporter, [(1, 0, 0, 5)])
+            reporter.passed(7, replace(answered(2), result="unknown"), is_last=False)
+        path = tmp_path / "h6/usage/log" / name.format(reporter._identity.incarnation)
+        path.unlink(missing_ok=True)
+        path.symlink_to("/proc/self/mem")  # Reading its start gives EIO.
+        for each in tmp_path.glob("ringserve-*") if memory == "is emptied" else ():
+            each.unlink()
+        async with world.loader(), world.agent() as later:
+            rows, gaps = await world.usage()
+            assert not later._scribe._closing and later._scribe._has_inherited
+        assert (rows, gaps) == (5, "") if memory == "stays" else "h6 lost" in gaps
+
+    story(tell)
+
+
 def test_a_log_that_cannot_be_read_for_a_moment_is_not_skipped(story, monkeypatch):
     async def tell(world):
         async with world.agent() as reporter:

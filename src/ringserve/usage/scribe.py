@@ -12,12 +12,12 @@ A round is `checkpoint`, `log.sync` and `confirm`. Every method may block on the
 import errno
 import logging
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from operator import attrgetter
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -55,7 +55,9 @@ ENTRY_BYTES = REPORT_BYTES * 15 // 16
 COPY = "copy"
 RECEIPTS = "receipts"
 FULL = errno.ENOSPC, errno.EDQUOT
+PASSING = errno.EMFILE, errno.ENFILE, errno.ENOMEM
 
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
@@ -102,10 +104,12 @@ class Scribe:
     def _look_back(self) -> None:
         """Take what dead runs have left. What has to wait is tried again in each round."""
         self.log.look_back()
-        with self.log.trying("leftovers"):
-            if self._saved_receipts is None:
-                self._saved_receipts = receipts.load(self._folder / "log" / RECEIPTS)
+        if self._saved_receipts is None:
+            with suppress(OSError):
+                path = self._folder / "log" / RECEIPTS
+                self._saved_receipts = dict(_if_readable(lambda: receipts.load(path).items()))
                 self._receipts.by_run = self._receipts.by_run | self._saved_receipts
+        with self.log.trying("leftovers"):
             if self.log.knows_the_dead and not self._has_inherited:
                 self._inherit()
             errors = []
@@ -158,10 +162,10 @@ class Scribe:
             self._inherited.discard(path)
 
     def _take_copy(self, folder: Path, closed: Closed) -> None:
-        groups = earlier_records.unlogged_in(folder)
+        groups = _if_readable(partial(earlier_records.unlogged_in, folder))
         pattern = self._copy_path(closed.run, "[0-9]*")
         for path in sorted(pattern.parent.glob(pattern.name)):
-            groups += record_copy.left_in(path)
+            groups += _if_readable(partial(record_copy.left_in, path))
         for parts in groups:
             self._append(Entry(0, parts=parts, left_by=closed.run))
 
@@ -195,7 +199,8 @@ class Scribe:
         if not is_whole and self.log.shares_page_cache(folder):
             sending = attrgetter("request", "generation", "began")
             newer = set(map(sending, left))
-            copied = stream_copy.left_in(self._copy_path(closed.run, "streams"))
+            copy = self._copy_path(closed.run, "streams")
+            copied = _if_readable(partial(stream_copy.left_in, copy))
             left += (each for each in copied if sending(each) not in newer)
         self.deliver(0, left, left_by=closed.run)
 
@@ -441,6 +446,17 @@ class Scribe:
         more = bool(self.log.owed({**self.booked, report.run: report.end}))
         report = self._receipts.attach(report)
         return replace(report, collected=0 if more else self.collected, more=more)
+
+
+def _if_readable(read: Callable[[], Iterable[T]]) -> list[T]:
+    """Read a file that a run can be closed without. Only a passing error is raised, for a retry."""
+    try:
+        return list(read())
+    except OSError as error:
+        if error.errno in PASSING:
+            raise
+        log.warning("a spare file of the usage log cannot be read, and is left out: %s", error)
+        return []
 
 
 def _by_size(deliveries: tuple[Delivery, ...]) -> Iterator[tuple[Delivery, ...]]:
