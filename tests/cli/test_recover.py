@@ -304,6 +304,4 @@ def test_a_backup_on_the_other_loader_is_not_resumed_by_forgetting_the_holders(
         wait_for(lambda: not alive(loader.process), "the loader to die")
         loader.argv = argv
         cluster.restart("loader")
-        wait_for(cluster.all_joined, "the nodes")
-    wait_for(lambda: "awaiting_copies" not in cluster.problems(), "the start")
-    assert "halted" in cluster.problems()
+    wait_for(lambda: "halted" in cluster.problems(), "the halt")

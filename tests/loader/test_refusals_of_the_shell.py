@@ -57,3 +57,19 @@ def test_a_keyed_call_gives_up_once_no_loader_leads(tmp_path, monkeypatch):
 
     with bind("127.0.0.1:0") as listener:
         asyncio.run(main(listener))
+
+
+def test_a_recovery_that_names_no_log_is_held_to_the_one_that_was_last_offered():
+    core, store, requests = Mock(), Mock(), [op.Recover(), op.GetOffer()]
+    leadership = shell.Leadership(core, store, Mock(), None)
+
+    async def receive(*_, **__):
+        if not requests:
+            raise LinkError
+        core.out = [shell.Send(0, op.Offer("", 0, (), (), (), (), (), log=(1, 5, 90)))]
+        leadership._obey()
+        return requests.pop()
+
+    with suppress(LinkError):
+        asyncio.run(leadership.converse(Mock(peer=Mock(purpose="operator"), receive=receive)))
+    assert core.operator_asked.call_args.args[-1] == op.Recover(log=(1, 5, 90))

@@ -10,6 +10,7 @@ import uvloop
 from ringserve.log import disk
 from ringserve.log.copy import Copy
 from ringserve.log.errors import StoreError
+from ringserve.log.holders import LOADER
 from ringserve.log.records import PAGE_BYTES
 from ringserve.log.restore import BACKUP, take_backup
 from tests.log.network import Network, end, held_by, lead, payloads, play, scene, until
@@ -178,3 +179,28 @@ def test_so_does_a_forget_where_another_loader_may_lead_next(tmp_path, postgres)
             await end(starting)
 
     uvloop.run(play(test, Network(tmp_path, postgres.database())))
+
+
+@scene
+async def test_forgetting_the_holders_gives_up_no_later_log_that_another_node_has_shown(net):
+    net.start("a", "b")
+    async with net.leader() as (store, writer):
+        await held_by(store, writer, LOADER, "a", "b")
+    put_back = net.snapshot()
+    net.start("c")
+    async with net.leader() as (store, writer):
+        await held_by(store, writer, "a", "b", "c")
+        await net.kill("a", wipe=True)
+        await writer.append("journal", b"confirmed")
+    await net.kill("b", wipe=True)
+    put_back()
+    async with net.loader() as store:
+        starting = asyncio.create_task(lead(store))
+        await until(lambda: not store.latest().is_own)
+        await net.kill("c")
+        await until(lambda: store.latest().is_own)
+        store.forget("agent a")
+        store.forget("agent b")
+        await until(lambda: starting.done() or store.awaited() == ("agent c",))
+        net.start("c")
+        assert (await starting).lost and await payloads(store) == [b"confirmed"]

@@ -14,4 +14,8 @@ A cause that stops every member, such as a bad certificate, gives all of them fa
 
 **Tests.** `test_after_a_blackout_two_sound_members_start_without_a_later_one_that_cannot_run` and `test_the_latest_log_is_passed_over_only_if_its_etcd_alone_keeps_failing`.
 
+**What a second tester found,** also a model (`fix-store`). The count outlived a start that served, so three crashes at any distance condemned a sound disk, and one old disk then lost commits
+(`sound-member-is-taken-for-a-lost-disk.py`). It now ends once that etcd answers a read. A read-only folder was never counted (`read-only-member-keeps-etcd-down.py`), and now is.
+The tests are in `tests/log/etcd/test_member.py`.
+
 **Cost.** One optional field between members, `Stopped.failures`.

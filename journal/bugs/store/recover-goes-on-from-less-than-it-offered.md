@@ -20,4 +20,9 @@ A `forget` on PostgreSQL outlived its turn in the same way, and now ends with it
 and `test_recover_refuses_once_the_log_that_it_offered_is_out_of_reach`.
 
 **Cost.** `recover` on etcd takes up to 20 s longer if a lost loader's address drops packets. A `forget` of a holder must be repeated if the turn passes before it has counted.
-The command of 0.14.0 sends no rank, so it may consent again to a lesser log that has the same loads.
+The command of 0.14.0 sends no rank, so the loader holds it to its own last offer. That fails if the turn passes to another loader in between.
+
+**What a second tester found,** also a model (`fix-store`). At first that command could still consent to a lesser log (`old-command-drops-the-log-it-offered.py`).
+And `forget` had the same bug (`forget-erases-the-last-copy.py`): with the named holders forgotten, a start went on without a later log that another node had just shown.
+A start that lacks most copies now awaits that node too. The tests are `test_a_recovery_that_names_no_log_is_held_to_the_one_that_was_last_offered`
+and `test_forgetting_the_holders_gives_up_no_later_log_that_another_node_has_shown`.

@@ -54,9 +54,11 @@ from ringserve.protocol.operator import (
     Event,
     Failure,
     GetStatus,
+    Offer,
     OperatorToLoader,
     Problem,
     Progress,
+    Recover,
     Save,
     Status,
     Unload,
@@ -152,6 +154,8 @@ class Leadership:
                         link.send(Progress(f"{NO_LOADER}: its store is down: {self.outage.why}"))
                         await asyncio.sleep(STATUS_S)
                         return
+                    if isinstance(request, Recover) and not request.log:  # As 0.14.0 sends it.
+                        request = msgspec.structs.replace(request, log=self._store.offered)
                     if isinstance(request, Save | Amend) and peer.is_later:
                         link.send(Failure(TOO_NEW))  # Its plan's new settings would be lost.
                     elif isinstance(request, Save | Amend) and not self._has_room(request):
@@ -249,6 +253,8 @@ class Leadership:
                         link.send_change(bodies[id(message)])
                     else:
                         link.send(message)
+                    if isinstance(message, Offer):
+                        self._store.offered = message.log
                 case Close(number) if number in self._links:
                     self._links[number].abort()
                 case Destroyed(role, name):

@@ -51,6 +51,8 @@ class Start:
         self.source: Peer | None = None
         """The disk in reach that has the latest log, until the start gives up or goes on."""
         self.latest = Latest()
+        self._seen = Latest().rank, LOADER
+        """The latest log that has been in reach, and whose it is."""
         own = peers[LOADER]
         own.outline, own.failure = None, ""
 
@@ -84,6 +86,11 @@ class Start:
             witnesses |= peers.knew_better - heard.keys()
         self.witnesses = tuple(sorted(witnesses))
         self.awaited = self._awaited(holders, heard, witnesses) if source else (LOADER,)
+        if source and best.rank >= self._seen[0]:
+            self._seen = best.rank, source.name
+        elif not self.awaited and (witnesses or self._unheard(holders, heard)):
+            # A `forget` of other nodes gives up nothing that this one has shown.
+            self.awaited = tuple({self._seen[1]} - peers.forgotten)
         if self.awaited and not self.gives_up:
             self.source, self.latest = source, Latest(best.rank, source in (None, own))
             return None

@@ -38,6 +38,8 @@ class Store(ABC):
         self.standby = Standby()
         self.is_down = False
         """Set while this loader's tries for a turn keep failing. Other loaders are told."""
+        self.offered: tuple[int, ...] = ()
+        """The rank of the log that this loader last offered to `recover`."""
         self.read_unloads: Callable[[], Awaitable[list[Event]]] = _no_unloads
         """Gives those that this loader has taken beside the log. Other loaders are told."""
 

@@ -126,13 +126,25 @@ class Member:
         """`new_store` is a token that makes a new store's ids differ from any earlier one's."""
         if permit != self._permit or disk != wal.read(self._data):
             return False
-        if new_store:
-            self._empty_folder()
-        elif term:
-            wal.raise_term(self._data, term)
+        try:
+            if new_store:
+                self._empty_folder()
+            elif term:
+                wal.raise_term(self._data, term)
+        except OSError:
+            self._failures += 1
+            raise
         log.info("starting cold, with one other member")
         self._start(new_store)
         return True
+
+    def forgive(self) -> None:
+        """An etcd that serves has a sound folder, however often it has ended before."""
+        if self._failures and self.waited_s() is None:
+            own = Client(self.credential, [self.host], folders.ETCD_PORT)
+            with suppress(NoAnswerError), closing(own):
+                own.ask("kv/range", key=b"started")
+                self._failures = 0
 
     def start_warm(self) -> None:
         """Start etcd if the other two can commit. It blocks on them, so not on `worker`."""
@@ -355,6 +367,7 @@ def run(folder: Path, state_dir: Path) -> NoReturn:
     member = Member(folder, state_dir)
     _follow_authorities(member, folder)
     keep_reading(lambda: member.worker.submit(member.watch).result(), POLL_S)
+    keep_reading(member.forgive, POLL_S)
     _compare_with_others(member)
     keep_reading(partial(defragment, member), DEFRAGMENT_S)
     _serve(member, Credential(folder / "member", server=True))

@@ -49,7 +49,7 @@ class Stopped(Struct, frozen=True):
     is_unbroken: bool = False
     """Its process has run etcd on this folder, and has watched the folder ever since."""
     failures: int = 0
-    """How many sweeps in a row have found that its etcd had ended by itself."""
+    """How often its etcd has ended by itself, or could not start, since it last served."""
 
 
 class ColdStart(Struct, frozen=True):
