@@ -514,8 +514,9 @@ def test_the_search_for_impossible_parts_has_one_bound_on_its_work(monkeypatch):
 
 def test_a_part_that_nothing_fits_fails_the_grammar_after_other_intricate_ones():
     properties = costly_strings(10) | {"abc": TEXT | {"pattern": "^.{300}$", "maxLength": 200}}
-    with pytest.raises(PromptError, match="too intricate"):
+    assert "fuel" in llg.problem_of(
         grammar(Constraint(schema={"properties": properties}), None, False)
+    )
 
 
 def meets_a_dead_end(start, text):
@@ -533,12 +534,24 @@ def test_a_part_that_nothing_fits_is_left_out_after_hundreds_that_need_a_check()
     assert not meets_a_dead_end(compiled({"properties": properties}), '{"abc":')
 
 
-def test_thousands_of_parts_that_need_a_check_are_served_unless_nothing_fits_a_late_one():
+def test_thousands_of_parts_that_need_a_check_are_served():
     sound = {f"k{n}": TEXT | {"pattern": "^x+$", "maxLength": n + 1} for n in range(2500)}
     start = compiled({"properties": sound})
     assert takes(start, '{"k2499":"xx"}') and not meets_a_dead_end(start, '{"abc":')
-    with pytest.raises(PromptError, match="no text fits"):
-        compiled({"properties": sound | {"abc": TEXT | {"pattern": "^x$", "minLength": 2}}})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search for such is bounded")
+def test_a_part_that_nothing_fits_is_left_out_after_thousands_that_need_a_check():
+    sound = {f"k{n}": TEXT | {"pattern": "^x+$", "maxLength": n + 1} for n in range(2500)}
+    properties = sound | {"abc": TEXT | {"pattern": "^x$", "minLength": 2}}
+    assert not meets_a_dead_end(compiled({"properties": properties}), '{"abc":')
+
+
+def test_a_schema_whose_patterns_no_key_fits_in_pairs_is_served():
+    patterns = {f"_{end}$": TEXT for end in ("id", "url", "at", "count", "name")}
+    named = dict.fromkeys(("title", "body", "author", "status"), TEXT)
+    start = compiled({"properties": named, "patternProperties": patterns})
+    assert takes(start, '{"title":"a","user_id":"b"}')
 
 
 def test_a_value_may_begin_in_thousands_of_ways():

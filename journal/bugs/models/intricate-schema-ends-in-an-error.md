@@ -13,14 +13,15 @@ Known bug K75, and later K41, which the model that wrote the grammars had record
 **A wrong guess.** [Refusing past the budget was rejected](../../decisions/what-a-text-cannot-show.md), since sound schemas of that size "work today". They did not: the third cause ended them all.
 The expected failure showed that error, and was taken for the second cause.
 
-**Fix.** A mask has four times the fuel, within the same 2 s. A row may be as large as a grammar. The parts that were taken on trust are checked together in one grammar, and
-the request gets a 400 if one is empty or that check runs out of fuel. Leaving the part out would change the grammar, and so perhaps an answer of a running generation. A sound schema's grammar is unchanged.
+**Fix.** A mask has four times the fuel, within the same 2 s. A row may be as large as a grammar. The second cause is open.
+
+**Landed and undone.** `1dbaa465` checked the parts that were taken on trust together, and gave a 400 if one was empty. A tester, a model, showed that it refused small sound schemas which 0.14.0 serves
+(`sound-schema-is-refused-since-the-upgrade.py`). Five `patternProperties` are enough, since each pair of patterns makes a part that is rightly empty, and that no model need pick.
+Leaving such a part out would change the grammar, and so perhaps an answer of a running generation.
 
 **Tried.** With no bound on single checks, 4,000 such properties took 4.6 s of a gateway's 16 s. With twenty times the fuel, a step of 262139 took 3 s for one mask, so time ends it anyway.
 
-**Tests.** `test_thousands_of_parts_that_need_a_check_are_served_unless_nothing_fits_a_late_one`, `test_a_value_may_begin_in_thousands_of_ways` and `test_a_step_that_is_let_in_works_with_any_vocabulary`.
-On real processes, `wide-schema-ends-in-an-error.py` gave two 500s, and now gives a 200 and a 400.
+**Tests.** `test_thousands_of_parts_that_need_a_check_are_served`, `test_a_value_may_begin_in_thousands_of_ways`, `test_a_step_that_is_let_in_works_with_any_vocabulary` and
+`test_a_schema_whose_patterns_no_key_fits_in_pairs_is_served`. `test_a_part_that_nothing_fits_is_left_out_after_thousands_that_need_a_check` is expected to fail.
 
-**Cost.** In single runs, writing the grammar for 10,000 such properties took 4.0 s, against 2.1 to 3.0 s. With SmolLM2's vocabulary, the dearest mask took 0.12 s for 2,500 keys and 0.73 s for 10,000.
-A schema with a late part that nothing fits is refused, even if the model would not have picked that part.
-Schemas with hundreds of bounded numbers take [about three times as long](number-ran-on.md).
+**Cost.** With SmolLM2's vocabulary, the dearest mask took 0.12 s for 2,500 keys and 0.73 s for 10,000.

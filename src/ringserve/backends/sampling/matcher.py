@@ -6,7 +6,6 @@ right by itself does not change.
 """
 
 import functools
-from collections.abc import Iterable
 
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 
@@ -52,23 +51,11 @@ def problem_of(grammar: str) -> str:
 
 def is_empty(grammar: str, fuel: int) -> bool | None:
     """Whether no byte can begin a match, or None if so much work cannot tell."""
-    matcher = _with_fuel(grammar, fuel)
+    limits = LLParserLimits(verbose_errors=False, initial_lexer_fuel=fuel, step_lexer_fuel=fuel)
+    matcher = compiled(_bytes(), grammar, limits)
     if not matcher.is_error():
         return False
     return True if _problem(matcher).startswith("NoExtension") else None
-
-
-def can_begin(grammar: str, starts: Iterable[str], fuel: int) -> bool:
-    """Whether so much work shows that each of these texts begins some match."""
-    matcher = _with_fuel(grammar, fuel)
-    return not matcher.is_error() and all(
-        matcher.validate_tokens(list(start.encode())) == len(start) for start in starts
-    )
-
-
-def _with_fuel(grammar: str, fuel: int) -> LLMatcher:
-    limits = LLParserLimits(verbose_errors=False, initial_lexer_fuel=fuel, step_lexer_fuel=fuel)
-    return compiled(_bytes(), grammar, limits)
 
 
 def take_tokens(texts: list[bytes]) -> None:

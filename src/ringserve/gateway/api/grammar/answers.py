@@ -83,7 +83,6 @@ def write(
             rules.define("draft", rest.format(more=more if call_format == "mistral" else ""))
             starts.append(_text_or_calls(rules, opener, thinking, tags, continues))
     rules.define("start", "|".join(starts))
-    rules.check_the_rest()
     return rules.text()
 
 

@@ -15,8 +15,6 @@ CHECK_FUEL = 50_000
 DEEP_FUEL = 1_000_000
 DEEP_CHECKS = 8
 """So many checks that cannot tell are made again with `DEEP_FUEL`, which can take 80 ms."""
-JOINT_FUEL = 4_000_000
-"""For all the parts that are still in doubt at the end. A whole grammar gets a quarter of it."""
 SPACE = r"[ \n\t\r]{0,24}"
 """What may stand between two parts of JSON. With no bound, a model can write spaces for ever."""
 
@@ -37,7 +35,7 @@ class Rules:
     def __init__(self) -> None:
         self._lines: list[str] = []
         self._terminals: dict[str, str] = {}
-        self._empty: dict[str, bool | None] = {}
+        self._empty: dict[str, bool] = {}
         self._names: dict[tuple[str, str], str] = {}
         self._checked = 0
         self._deep_checks = 0
@@ -75,43 +73,24 @@ class Rules:
         return name
 
     def is_empty(self, text: str) -> bool:
-        """Whether it is known that nothing fits these demands on a text. See `check_the_rest`."""
+        """Whether it is known that nothing fits these demands on a text."""
         from ringserve.backends.sampling.matcher import is_empty
 
-        if text not in self._empty:
-            verdict = None
-            if self._checked < MAX_CHECKED:
-                grammar = self._grammar_of([f'"." ({text})'])
-                self._checked += CHECK_CHARACTERS + len(grammar)
-                verdict = is_empty(grammar, CHECK_FUEL)
-                if verdict is None and self._deep_checks < DEEP_CHECKS:
-                    self._deep_checks += 1
-                    verdict = is_empty(grammar, DEEP_FUEL)
-            self._empty[text] = verdict
-        return bool(self._empty[text])
-
-    def check_the_rest(self) -> None:
-        """Refuse a grammar that could lead an answer into a part that nothing fits.
-
-        The parts that `is_empty` took on trust are checked together, which is far cheaper.
-        """
-        from ringserve.backends.sampling.matcher import can_begin
-
-        trusted = [text for text, verdict in self._empty.items() if verdict is None]
-        parts = {f"{n}.": f'"{n}." ({text}) "\\""' for n, text in enumerate(trusted)}
-        if parts and not can_begin(self._grammar_of(list(parts.values())), parts, JOINT_FUEL):
-            raise SchemaError("it is too intricate, or no text fits the demands on a string or key")
-
-    def _grammar_of(self, options: list[str]) -> str:
-        """One that matches any of these, and has only the terminals that they need."""
-        lines = {f"WHOLE{n or ''}": option for n, option in enumerate(options)}
-        lines["start"], needed = "|".join(lines), options.copy()
-        while needed:
-            for name in re.findall(r"T\d+", needed.pop()):
-                if name in self._terminals and name not in lines:
-                    lines[name] = self._terminals[name]
-                    needed.append(lines[name])
-        return "\n".join(map(":".join, lines.items()))
+        if text not in self._empty and self._checked < MAX_CHECKED:
+            lines, needed = {"start": "WHOLE", "WHOLE": f'"." ({text})'}, [text]
+            while needed:
+                for name in re.findall(r"T\d+", needed.pop()):
+                    if name in self._terminals and name not in lines:
+                        lines[name] = self._terminals[name]
+                        needed.append(lines[name])
+            grammar = "\n".join(map(":".join, lines.items()))
+            self._checked += CHECK_CHARACTERS + len(grammar)
+            verdict = is_empty(grammar, CHECK_FUEL)
+            if verdict is None and self._deep_checks < DEEP_CHECKS:
+                self._deep_checks += 1
+                verdict = is_empty(grammar, DEEP_FUEL)
+            self._empty[text] = bool(verdict)
+        return self._empty.get(text, False)
 
     def mark(self, character: str, *, before: bool, after: bool) -> str:
         """A bracket or separator, with the white space on those sides of it."""
