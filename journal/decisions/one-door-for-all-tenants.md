@@ -117,7 +117,8 @@ These are two seeds that the tuning did not use, with `668cb575` first:
 | Modest up to 90% of the share | The small tenant beside 8 others fell from 97% good to 88 |
 
 **`streams` is not won back.** It has one tenant, and lost its 12 points to the shorter wait of late prompts, as the table above shows. A pool of clients keeps a queue of fixed length,
-so either few wait long or more wait less. The old wait was K45.
+so either few wait long or more wait less. The old wait was K45. With `LATE_QUEUES` at 2.4 in place of 1.6, one simulated seed was 87% good with a p99 first token of 27 s, where it is 81% and 19 s.
+That was not taken, since it lengthens a wait that the manual states.
 
 ## What stands in the way
 
