@@ -911,6 +911,7 @@ and not all of those have an entry.
 - [A plan whose source had gone could hardly be amended](weights/amendment-needs-its-source.md)
 - [Three fetches failed though the weights could be had](weights/fetch-fails-while-it-could-go-on.md)
 - [The weights for a rollback were lost with a replaced host](weights/rollback-lost-with-a-replaced-host.md)
+- [A load failed if only a standby loader had the model's folder](weights/folder-on-a-standby-loader.md)
 - [A host whose source hung did not ask its peers again](weights/hung-source-hides-the-peers.md)
 - [New weights under an old manifest and the same validator were not noticed](weights/same-validator-kept-old-weights.md)
 - [A standby with a slow link set the pace of every load](weights/slow-standby-sets-the-pace.md)

@@ -50,4 +50,4 @@ For now the progress names the host that the others fetch through.
 ## A folder that only a standby loader has
 
 Any loader serves the control API, and reads a call's folder on its own machine. But nodes ask only the leader for bytes, so such a load is
-saved and then fails, with a message that says where they looked. The standby could supply the bytes, or forward the call. Neither was tried.
+saved and then fails, with a message that says where they looked. [The standby now supplies the bytes](../bugs/weights/folder-on-a-standby-loader.md), if nodes can reach it.

@@ -10,7 +10,7 @@ from ringserve.loader.rollout import copies
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.values import PlanError
 from ringserve.protocol.weights import Route, Share
-from ringserve.weights.choices import Choices, Miss, Search, Supplier
+from ringserve.weights.choices import Choices, Search, Supplier
 from ringserve.weights.pinning import read_plan
 from tests.backends.models import tiny_model
 from tests.known.marks import given, known
@@ -70,16 +70,6 @@ def test_a_swap_s_new_ring_takes_its_standby_from_a_long_drain():
     begin(world, plan("b", {"east": "h2"}, "h1", strategy="swap"))
     lose(world, "h2", 60)
     assert "b" in world["h1"].running().values()
-
-
-@known("of the loaders, nodes ask only the leader for weights")
-def test_a_folder_that_only_a_standby_loader_has_can_be_fetched():
-    pin = pin_of("a")
-    choices = Choices(Share(1, "/models/a", pin, frozenset(range(pin.layers))))
-    search = Search(pin.inventory.pieces[0])
-    given((leader := choices.next_supplier(search, 0)) == Supplier("loader"))
-    choices.missed(search, leader, Miss.LACKS, "", 0, 0)
-    assert choices.next_supplier(search, 0)
 
 
 @known("every list of tensors that a node needs travels in one message")

@@ -2,11 +2,8 @@
 
 import asyncio
 import json
-import os
 from contextlib import suppress
 from types import SimpleNamespace
-
-import pytest
 
 from ringserve.client.control import Control
 from ringserve.client.https import ControlError
@@ -17,13 +14,14 @@ from ringserve.migrate.keys import Awaited
 from ringserve.migrate.node import OldMark, Shown
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
+from ringserve.protocol.cluster import Cluster, Settings
 from tests.known.marks import given, known
 from tests.loader.world import World
 from tests.migrate import folders
 from tests.postgres import postgres  # noqa: F401
+from tests.weights.standbys import model_of_the_standby, needs_root
 
 EAST = ring("east", "h1", 12)
-HIDE = 'mount -t tmpfs tmpfs "$0" && exec "$@"'
 
 
 @known("the marks of 0.10.0 are taken with no signature")
@@ -39,19 +37,11 @@ def test_one_node_s_forged_old_mark_does_not_halt_a_converted_store(tmp_path):
     assert not world.core.state.halted
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="hiding a folder from some nodes needs root")
-@known("only the leading loader supplies weights")
-def test_a_model_that_only_a_standby_loader_has_is_loaded(cluster, postgres):  # noqa: F811
-    cluster.up(cluster.plan(EAST), "--store", postgres.database(), "--loaders", 2)
-    model = cluster.model(2)
-    first, second = cluster.role("loader")
-    for node in first, cluster.node("h1"), cluster.node("gw1"):
-        node.argv[:0] = ["unshare", "--mount", "sh", "-c", HIDE, str(model)]
-        cluster.kill(node, whole_host=True)
-        cluster.restart(node)
-    cluster.kill(second)
-    wait_for(lambda: first.name in cluster.run("status", check=False).stdout, "the first to lead")
-    cluster.restart(second)
+@needs_root
+@known("only a node that can reach a standby loader gets weights from it")
+def test_a_standby_s_model_is_loaded_though_nodes_reach_only_the_leader(cluster, postgres):  # noqa: F811
+    model, leader = model_of_the_standby(cluster, postgres)
+    Settings(Cluster(cluster.folder).id, (leader.address,)).write(cluster.folder)
     done = cluster.run("load", cluster.plan(EAST, model=model), check=False)
     given(not done.returncode or "neither the leading loader nor a host has it" in done.stderr)
     assert not done.returncode

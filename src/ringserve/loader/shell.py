@@ -28,6 +28,7 @@ from ringserve.loader.journal.survivor import Survivor
 from ringserve.loader.ledger_view import Answers
 from ringserve.loader.probe import keep_probing
 from ringserve.loader.review import listed
+from ringserve.loader.rollout.shares import live_offers
 from ringserve.log.election import REST_S, STUCK_TURN_S
 from ringserve.log.errors import DeposedError, StoreError
 from ringserve.log.etcd.peers import Peer, goes_first
@@ -289,6 +290,7 @@ class LoaderNode:
         """When this loader got its turn, until the store has started or failed to."""
         store.read_unloads = self._read_unloads
         self._courier = Courier(identity, identity.cluster.folder)  # It only ever supplies.
+        self._followed = Replay(store.reader, state_dir)
         self._excuse = "is waiting for its store"
 
     async def run(self, listener: socket.socket, stop: asyncio.Event) -> None:
@@ -299,12 +301,14 @@ class LoaderNode:
             self._converse,
             objection=self._objection,
             take_weights=self._supply,
+            take_offers=self._offer,
             take_usage=self._ledger.take,
             hold=self._waiting_room.hold,
         )
         jobs = [links, self._stand(), self._follow_rotations(), self._courier.run()]
         if self._is_shared:
-            jobs += self._give_way(), keep_probing(self._state_dir, self._sickness)
+            probing = keep_probing(self._state_dir, self._sickness)
+            jobs += self._give_way(), self._follow_loads(), probing
         ledger = self._ledger.run(self._store.copy_location, self._hear_ledger)
         await until_one_ends(*jobs, self._store.run(), self._keys.run(), ledger, stop.wait())
 
@@ -329,6 +333,21 @@ class LoaderNode:
             self._courier.take(caller)
         else:
             caller.close()
+
+    def _offer(self, caller: socket.socket) -> None:
+        """For a node that the leader has told no. A standby may alone have a model's folder."""
+        if self._leadership:
+            self._supply(caller)
+        else:
+            self._courier.take(caller)
+
+    async def _follow_loads(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(POLL_S)
+            if not self._leadership:
+                offers = live_offers(self._followed.state, self._signer)
+                if offers != self._courier.stock.shares:
+                    self._courier.assign(offers)
 
     async def _follow_rotations(self) -> NoReturn:
         read = partial(credentials.signer, self._identity.cluster)
@@ -406,7 +425,7 @@ class LoaderNode:
         """Try for a turn until the store starts. The other loaders are asked meanwhile."""
         store = self._store
         while True:
-            replay = Replay(store.reader, self._state_dir)
+            replay = self._followed = Replay(store.reader, self._state_dir)
             try:
                 await store.mend()
                 await self._upgrade.prepare()

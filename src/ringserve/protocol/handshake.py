@@ -19,7 +19,7 @@ from ringserve.system.errors import RingserveError
 
 WIRE_VERSION = 9
 """Nodes refuse any other. It stays while messages only grow, which `tests/upgrade` checks."""
-MESSAGES, ROWS, WEIGHTS, USAGE = b"M", b"R", b"W", b"U"
+MESSAGES, ROWS, WEIGHTS, OFFERS, USAGE = b"M", b"R", b"W", b"O", b"U"
 TOO_NEW = f"the loader runs ringserve {__version__}, so use that release's command, or upgrade it"
 HANDSHAKE_S = 10.0
 MAX_HELLO_BYTES = 4096
@@ -36,13 +36,15 @@ Purpose = Literal[
     "mirror",
     "weights",
     "source",
+    "offers",
     "copy",
 ]
-FOR_WEIGHTS = "weights", "source"
-"""From an agent, and from a loader."""
+FOR_WEIGHTS = "weights", "source", "offers"
+"""From an agent, from the leading loader, and from any loader. The last has an opening of its own,
+so that a standby never answers a node which asks for the leader."""
 WITHIN_A_RING = "ring", "rows", "mirror"
 """Only nodes of one release have these links, so what passes there may change freely."""
-OPENINGS = {**dict.fromkeys(FOR_WEIGHTS, WEIGHTS), "usage": USAGE + MESSAGES}
+OPENINGS = {"weights": WEIGHTS, "source": WEIGHTS, "offers": OFFERS, "usage": USAGE + MESSAGES}
 """A loader reads the first of those two bytes, and its ledger's process the second."""
 DIALLERS: dict[Purpose, tuple[Role, ...]] = {
     "control": ("agent", "gateway"),
@@ -55,6 +57,7 @@ DIALLERS: dict[Purpose, tuple[Role, ...]] = {
     "mirror": ("agent",),
     "weights": ("agent", "gateway"),
     "source": ("agent", "gateway"),
+    "offers": ("agent", "gateway"),
     "copy": ("agent", "gateway", "loader"),
 }
 LISTENERS: dict[Purpose, Role] = {
@@ -68,6 +71,7 @@ LISTENERS: dict[Purpose, Role] = {
     "mirror": "agent",
     "weights": "agent",
     "source": "loader",
+    "offers": "loader",
     "copy": "loader",
 }
 

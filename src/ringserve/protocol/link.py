@@ -38,6 +38,7 @@ from ringserve.protocol.handshake import (
     LENGTH,
     MAX_HELLO_BYTES,
     MESSAGES,
+    OFFERS,
     OPENINGS,
     ROWS,
     TOO_NEW,
@@ -572,6 +573,7 @@ async def serve(
     objection: Callable[[Hello], str | None] = lambda hello: None,
     take_rows: Callable[[socket.socket], None] = socket.socket.close,
     take_weights: Callable[[socket.socket], None] = socket.socket.close,
+    take_offers: Callable[[socket.socket], None] = socket.socket.close,
     take_usage: Callable[[socket.socket], None] | None = None,
     hold: Callable[[Hello], Awaitable[bool]] | None = None,
 ) -> NoReturn:
@@ -593,8 +595,8 @@ async def serve(
         if kind == MESSAGES:
             lobby.spoke(sock, clock.now())
             return await accept(identity, sock, objection, links, partial(proven, sock, limit))
-        take = {ROWS: take_rows, WEIGHTS: take_weights, USAGE: take_usage}.get(kind)
-        (take or socket.socket.close)(sock)
+        takers = {ROWS: take_rows, WEIGHTS: take_weights, OFFERS: take_offers, USAGE: take_usage}
+        (takers.get(kind) or socket.socket.close)(sock)
         return None
 
     async def proven(sock: socket.socket, limit: asyncio.Timeout, peer: Hello) -> bool:

@@ -5,6 +5,7 @@ are the loader, the hosts that have the model's folder, and the URL.
 
 - A node asks the hosts ahead of it in the chain, then those behind, and then the origins. So only
   the chain's first host reaches the origins, which send one copy however long the chain is.
+- Standby loaders come last, and only once the leader has said that it lacks the piece.
 - While a host ahead is failing too, the node at depth d tries the origins in one round of d + 1.
 - A node waits for a host ahead only while that host receives bytes. It waits longer the deeper it
   is, so the first host that can reach an origin feeds the rest.
@@ -34,11 +35,12 @@ PATIENT_STEPS = 10
 
 
 class Supplier(NamedTuple):
-    kind: Literal["host", "loader", "url"]
+    kind: Literal["host", "loader", "standby", "url"]
     name: str = ""
 
     def __str__(self) -> str:
-        return {"host": f"host {self.name}", "loader": "the loader", "url": self.name}[self.kind]
+        nodes = {"host": f"host {self.name}", "loader": "the loader", "standby": "a standby loader"}
+        return nodes.get(self.kind, self.name)
 
 
 class Miss(Enum):
@@ -121,6 +123,10 @@ class Choices:
         yield from (Supplier("host", name) for name in route.behind)
         search.deferred = trying and self._failed_rounds % (route.depth + 1) != route.depth
         yield from () if search.deferred else self._origins()
+        of_leader, _ = search.misses.get(Supplier("loader"), (None, ""))
+        # The first round may come before the holders are known, and a standby may hang.
+        if of_leader in (Miss.LACKS, Miss.WRONG) and self._failed_rounds:
+            yield Supplier("standby")
 
     def next_supplier(self, search: Search, now: float) -> Supplier | None:
         for supplier in self._candidates(search):
@@ -142,7 +148,7 @@ class Choices:
 
     def supplied(self, supplier: Supplier) -> None:
         self._failing_since = self._hopeless_since = None
-        if supplier.kind != "host" or supplier.name in self.share.holders:
+        if supplier.kind in ("loader", "url") or supplier.name in self.share.holders:
             self._last_origin = supplier
 
     def why(self, search: Search) -> str:

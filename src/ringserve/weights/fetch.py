@@ -273,6 +273,8 @@ class Fetch:
 
     async def _ask(self, supplier: Supplier, arrival: Arrival) -> tuple[Miss, str]:
         """Return what went wrong, for the case that the piece is not right after this."""
+        if supplier == Supplier("standby"):
+            return await self._ask_standbys(arrival)
         try:
             if supplier.kind == "url":
                 await self._download(supplier, arrival)
@@ -288,6 +290,19 @@ class Fetch:
         if arrival.written < arrival.place.piece.size:
             return Miss.WRONG, f"the file of {supplier} is cut short"
         return Miss.WRONG, f"{supplier} has other bytes than the pinned ones"
+
+    async def _ask_standbys(self, arrival: Arrival) -> tuple[Miss, str]:
+        """One that sends nothing holds up no verdict, since it may be down, or of 0.14.0."""
+        found = Miss.LACKS, ""
+        for standby in self._peers.standbys():
+            before = arrival.attempt, arrival.written
+            miss = await self._ask(standby, arrival)
+            if arrival.is_right:
+                break
+            if (arrival.attempt, arrival.written) != before:
+                found = miss
+                arrival.restart()
+        return found
 
     async def _download(self, supplier: Supplier, arrival: Arrival) -> None:
         share = self.choices.share

@@ -22,7 +22,7 @@ from ringserve.protocol.handshake import WEIGHTS, LinkError
 from ringserve.protocol.weights import MAX_CHUNK_BYTES, Invitation
 
 PIPE = b"P"
-"""What follows `WEIGHTS`, before the ticket. No TLS handshake starts so."""
+"""What follows the opening, before the ticket. No TLS handshake starts so."""
 TICKET_BYTES = 16
 SILENT_S = 8
 """A supplier that says nothing for this long is given up."""
@@ -60,12 +60,12 @@ class Pipe:
         self._plain = self._sealed = memoryview(bytearray())
 
     @staticmethod
-    async def dial(beside: socket.socket, invited: Invitation) -> "Pipe":
+    async def dial(beside: socket.socket, invited: Invitation, opening: bytes = WEIGHTS) -> "Pipe":
         with _as_link_error():
             async with asyncio.timeout(SILENT_S):
                 sock = await tcp.open_socket(beside.family, beside.getpeername())
             pipe = Pipe(sock, invited.key)
-            sock.sendall(WEIGHTS + PIPE + invited.ticket)
+            sock.sendall(opening + PIPE + invited.ticket)
         return pipe
 
     def _buffers(self, size: int) -> tuple[memoryview, memoryview]:

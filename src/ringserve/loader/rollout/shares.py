@@ -68,6 +68,16 @@ def _hosts_if_queued(state: State, live: LiveLoad) -> set[str]:
     return {host for ring in rings for host in ring.hosts + ring.standby}
 
 
+def _offer(load: Load, signer: Signer) -> Share:
+    return Share(load.generation, load.plan.model, load.pin, signers=signer.signers)
+
+
+def live_offers(state: State, signer: Signer) -> Shares:
+    """What a loader that stands by offers, from the folders on its own machine."""
+    loads = (live.load for live in state.live.values())
+    return Shares(tuple(_offer(load, signer) for load in loads if load.pin.inventory is not UNSET))
+
+
 class _Chains:
     """One generation's chains. Only connected hosts count, so a lost rack leaves no gap."""
 
@@ -110,9 +120,7 @@ class _Chains:
         self._chains, self._first_alike = chains, [chains.index(each) for each in chains]
 
     def offer(self) -> Share:
-        return Share(
-            self._load.generation, self._load.plan.model, self._load.pin, signers=self._signers
-        )
+        return _offer(self._load, self._signer)
 
     def share(self, node: Node) -> Share:
         load = self._load
