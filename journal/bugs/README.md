@@ -412,7 +412,7 @@ and not all of those have an entry.
 - [After a recovery, a host that lost power has no gap of its own](usage/power-loss-under-a-recoverys-gap.md)
 - [A look at a later period made a complete one short](usage/a-look-at-a-later-period-moved-rows.md)
 - [The advice for an incomplete report led nowhere](usage/advice-named-a-gap-that-cannot-be-accepted.md)
-- [After the loss of every copy, bills can change, come twice or lack a name (narrowed)](usage/bills-after-the-loss-of-every-copy.md)
+- [After the loss of every copy, bills can change, come twice or lack a name (one part fixed)](usage/bills-after-the-loss-of-every-copy.md)
 - [On a busy cluster, a clock that went back by a minute made no gap](usage/busy-cluster-hid-a-clock-step.md)
 - [A generation that was loaded under a fast clock lost its name and its gaps](usage/fast-clock-left-a-generation-nameless.md)
 - [The manual's formula for rows was wrong for scoring with several choices](usage/formula-for-scoring-with-choices.md)

@@ -16,35 +16,36 @@ def books():
     return Books(InMemory())
 
 
-@known("the node was away, so only the lost store knew that the export lacked its log")
-def test_an_export_is_the_same_though_a_log_first_comes_after_the_loss_of_every_copy(books):
+@known("only the lost store knew that the log had come after a period had closed")
+def test_a_final_export_is_the_same_after_the_loss_of_every_copy(books):
     books.silent = {"g", "h6"}
     books.send(1)
     books.checkpoint(10)
     books.accept_all()
-    exported = books.bill(until=(end := books.now))
-    books.lose_ledger()
+    end = books.now
+    exported = books.bill(until=end)
     books.silent.clear()
     books.checkpoint(10)
+    given(books.bill(since=end) == [(10, 3, 1)])
+    books.lose_ledger()
+    books.checkpoint(10)
     books.accept_all()
-    given(books.bill() == [(10, 3, 1)])
     assert books.bill(until=end) == exported
 
 
-@known("its details were lost, so its later count cannot be told from its whole count")
-def test_a_request_that_ran_across_an_export_is_billed_once_after_a_recovery(books):
-    books.deliver(ended(1, "unknown", tokens=2))
+@known("only the lost store knew which periods had been exported")
+def test_a_log_that_comes_after_a_recovery_is_not_billed_a_second_time(books):
+    books.send(1)
     books.checkpoint(10)
-    given(books.bill(until=books.now) == [(0, 2, 0)])
-    books.deliver(ended(1, "completed", tokens=3))
-    books.silent = {"g"}
+    given((books.bill(until=books.now), books.gaps()) == ([(10, 3, 1)], ""))
+    books.silent = {"g", "h6"}
     books.lose_ledger()
     books.checkpoint(10)
     books.accept_all()
     given(not books.gaps(until=(end := books.now)))
     books.silent.clear()
     books.checkpoint(10)
-    assert books.bill(since=end) == [(0, 1, 1)]
+    assert not books.bill(since=end)
 
 
 @known("a bounded ledger cannot keep the details that would tell it from a repeat")

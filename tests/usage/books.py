@@ -13,7 +13,6 @@ from ringserve.usage.gaps import LOST
 from ringserve.usage.history import History
 from ringserve.usage.ledger import Journaled, Ledger
 from ringserve.usage.log import LENGTH, pack
-from ringserve.usage.receipts import Receipts
 from ringserve.usage.search import Collected, Search
 from ringserve.usage.tables import transaction, update
 from tests.usage.model import RINGS, part, request_id, ring_id
@@ -43,7 +42,7 @@ class Books:
         self.positions, self.named = Counter(), ()
         self.generations, self.recovered, self.horizon = {1: ("m", 0)}, 0, 0
         self._logs, self._unsent = defaultdict(list), defaultdict(list)
-        self.stream, self.receipts = UsageStream(), defaultdict(lambda: Receipts({}))
+        self.stream = UsageStream()
         for node in nodes:
             self.begin(node)
             self.report(node, rings=tuple((ring_id(name), RINGS[name]) for name in RINGS))
@@ -78,14 +77,8 @@ class Books:
         self._logs[node].append(arrival)
         self._unsent[node].append(arrival)
         if node not in self.silent:
-            self._book(node, self._unsent.pop(node))
-
-    def _book(self, node, arrivals):
-        receipts = self.receipts[node]
-        sent = [Arrival(a.role, a.node, self.now, receipts.attach(a.report)) for a in arrivals]
-        for booked in self.ledger.book(sent):
-            if booked.late:
-                receipts.note_late(booked.late)
+            unsent = [replace_time(each, self.now) for each in self._unsent.pop(node)]
+            self.ledger.book(unsent)
 
     def checkpoint(self, later_s=0, running=()):
         """The gateways have these requests under way, and confirm the horizon but for them."""
@@ -152,7 +145,6 @@ class Books:
     def lose_logs(self):
         """Every node starts again on an empty disk."""
         self._logs.clear()
-        self.receipts.clear()
         for node in list(self.runs):
             self.restart(node)
 
@@ -160,7 +152,7 @@ class Books:
         self._unsent = defaultdict(list, {node: log[:] for node, log in self._logs.items()})
 
     def send_only(self, node, entries):
-        self._book(node, self._logs[node][:entries])
+        self.ledger.book([replace_time(each, self.now) for each in self._logs[node][:entries]])
 
     def deliver(self, *deliveries, node="g"):
         self.report(node, deliveries=deliveries)
@@ -183,13 +175,7 @@ class Books:
         found = [line for lines in work.steps() for line in lines]
         if History(self.db, self.stream.read).has_promise():
             self.stream.save(self.db)
-            self._tell_of_export()
         return found, work.answer()
-
-    def _tell_of_export(self):
-        for node in self.runs.keys() - self.silent:
-            booked = self.ledger.positions([*{each.report.run for each in self._logs[node]}])
-            self.receipts[node].note_export(self.ledger.exported(), booked.positions)
 
     def export(self, by, **fields):
         lines, answer = self.ask(by, **fields)

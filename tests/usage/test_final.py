@@ -25,9 +25,6 @@ GROUPINGS = ("stage", "day tenant", "request")
 
 
 class Periods(RuleBasedStateMachine):
-    loses_logs = False
-    """Or some log first comes after the loss of the store, and so has no receipt."""
-
     def __init__(self):
         super().__init__()
         self.few_attempts = patch.object(booking, "MAX_ATTEMPTS", 2)
@@ -114,7 +111,6 @@ class Periods(RuleBasedStateMachine):
     def lose_ledger(self, is_restored):
         image, final = self.copy if is_restored else (None, {})
         self.reopened |= self.final
-        self.loses_logs |= any(self.books._unsent.values())
         self.final = dict(final)
         self.books.now += 1
         self.books.lose_ledger(image)
@@ -133,10 +129,7 @@ class Periods(RuleBasedStateMachine):
             assert self.books.export(by, since=since, until=until) == report
         for (by, since, until), (lines, _) in self.reopened.items():
             again, gaps = self.books.export(by, since=since, until=until)
-            may_differ = (
-                not gap.accepted or (gap.cause == LOST and self.loses_logs) for gap in gaps
-            )
-            assert again == lines or any(may_differ)
+            assert again == lines or any(gap.cause == LOST or not gap.accepted for gap in gaps)
 
     def periods_add_up(self):
         def sums(**period):
@@ -159,8 +152,6 @@ TestPeriods.settings = settings(
 
 
 class PeriodsWithLostLogs(Periods):
-    loses_logs = True
-
     """A new ledger may get only the start of a log. A period is then the same, or has a gap."""
 
     def __init__(self):

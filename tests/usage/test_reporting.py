@@ -393,7 +393,7 @@ def test_files_that_cannot_be_opened_for_a_while_are_named_and_not_lost(story, m
 
 
 @pytest.mark.parametrize("memory", ["stays", "is emptied"])
-@pytest.mark.parametrize("name", ["receipts", "copy-{}.0", "copy-{}.streams"])
+@pytest.mark.parametrize("name", ["copy-{}.0", "copy-{}.streams"])
 def test_a_spare_file_that_can_never_be_read_keeps_no_dead_run_open(story, tmp_path, name, memory):
     async def tell(world):
         world.disk = log.Disk(memory=tmp_path)

@@ -188,28 +188,6 @@ class Offer(Struct, frozen=True, tag=True):
     runs: tuple[Number, ...]
 
 
-class Late(Struct, frozen=True, array_like=True):
-    """A stretch of a run's log had facts from a closed period, and they were dated at its end."""
-
-    run: Number
-    start: Number
-    end: Number
-    closed: Time
-
-
-class Receipt(Struct, frozen=True, array_like=True):
-    """What ledgers have told a node of one run's log. Only a ledger that has lost it needs it."""
-
-    late: tuple[Late, ...] = ()
-    exported_until: Time = 0
-    exported_end: Number = 0
-    """A final report has had the facts before this position that were dated before that time."""
-
-    def closed_for(self, position: int) -> float:
-        stretches = (each for each in self.late if each.start <= position < each.end)
-        return max((each.closed for each in stretches), default=0)
-
-
 class Report(Struct, frozen=True, tag=True):
     """A stretch of one run's log. Answered with `Booked`, and only one is under way at a time."""
 
@@ -227,13 +205,11 @@ class Report(Struct, frozen=True, tag=True):
     """The node has a backlog, and the next report follows at once."""
     running_since: Time = NEVER
     """The birth of the oldest request that a gateway is answering for the first time."""
-    receipt: Receipt | None = None
 
 
 class Booked(Struct, frozen=True, tag=True):
     positions: dict[int, int]
     """How much of each run's log the ledger has. A new leader may have less, and asks again."""
-    late: Late | None = None
 
 
 class Collect(Struct, frozen=True, tag=True):
@@ -246,8 +222,6 @@ class Collect(Struct, frozen=True, tag=True):
     """An earlier loader's clock was ahead of it."""
     horizon: float | None = None
     """A gateway admits no resend that was born before this. None until the ledger is open."""
-    exported: float = 0
-    """The end of the latest period that has been reported as final."""
 
 
 class Trouble(Struct, frozen=True, tag=True):

@@ -2,7 +2,7 @@
 
 - A log's position moves in the same record as the counts, so each entry is booked exactly once.
 - A fact is dated when its request arrived, or at its run's last checkpoint if that is later, and
-  never in a closed period. A stretch that a lost ledger had booked keeps its dates: see `receipts`.
+  never in a closed period.
 - A request's *details* (its `accounting.Request`) are read back and its old count is subtracted, so
   booking a fact twice changes nothing.
 - Details are kept while any run could repeat them (see `expiry` and `spared`). Without them a
@@ -30,7 +30,6 @@ from ringserve.protocol.usage import (
     Closed,
     Delivery,
     Entry,
-    Late,
     Part,
     Report,
 )
@@ -40,10 +39,9 @@ from ringserve.usage import recovery, spared
 from ringserve.usage.accounting import Claim, Counts, Request, Settlement, claim_of
 from ringserve.usage.earlier.entries import OldEntries
 from ringserve.usage.expiry import RETENTION_S
-from ringserve.usage.gaps import add_gap, note_left_out, open_losses
+from ringserve.usage.gaps import add_gap
 from ringserve.usage.going_back import to_store
 from ringserve.usage.log import LENGTH
-from ringserve.usage.receipts import without_facts_before
 from ringserve.usage.runs import Account, new_account, read_accounts, write_accounts
 from ringserve.usage.spared import Key
 from ringserve.usage.tables import (
@@ -117,8 +115,6 @@ class Booking:
         # No details of the last minutes expire, so a later time is that of a faster clock.
         self._expired = min(head.expired or -math.inf, now - LONG_S)
         self.requests = head.requests
-        self._is_late = False
-        """A closed period has moved a fact of the report that is being taken."""
         self._accounts: dict[int, Account] = {}
         self._parts: defaultdict[RingId, list[tuple[Part, _Dating]]] = defaultdict(list)
         self._names: dict[RingId, str] = {}
@@ -138,7 +134,6 @@ class Booking:
         account = self._account(arrival, report.run)
         if account.run.role != arrival.role:  # Its own node may still bring that log.
             return Booked({report.run: report.end})
-        self._is_late, start = False, account.position
         if report.after <= account.position < report.end:
             # Safeguard: a hole in a log is a gap
             has_hole = report.start > account.position
@@ -146,13 +141,12 @@ class Booking:
             position = report.start
             for packed in report.entries:
                 if position >= account.position:
-                    has_hole = self._take_packed(arrival, account, position, packed, has_hole)
+                    has_hole = self._take_packed(arrival, account, packed, has_hole)
                 position += LENGTH.size + len(packed)
             if has_hole:
                 self._note_hole(account, arrival.at)
             account.position = report.end
-        late = Late(report.run, start, report.end, self._head.closed) if self._is_late else None
-        return Booked({report.run: account.position}, late)
+        return Booked({report.run: account.position})
 
     def _account(self, arrival: Arrival, number: int) -> Account:
         """The run's account. Make one if the journal has lost, dropped or never had the run."""
@@ -181,7 +175,7 @@ class Booking:
             account.sealed = closed
 
     def _take_packed(
-        self, arrival: Arrival, account: Account, position: int, packed: bytes, has_hole: bool
+        self, arrival: Arrival, account: Account, packed: bytes, has_hole: bool
     ) -> bool:
         """Return whether a hole remains to be noted."""
         try:
@@ -206,13 +200,6 @@ class Booking:
         if has_facts and author.booked_through < self._head.closed <= now:
             self._keep_gap(author, self._head.closed)
         earliest = 0 if is_old else author.through
-        if has_facts and (receipt := arrival.report.receipt):
-            dated = max(earliest, receipt.closed_for(position))
-            if position < receipt.exported_end:
-                entry = self._without_exported(author, entry, dated, receipt.exported_until)
-            earliest = max(earliest, min(dated, now))
-        if has_facts and earliest < self._head.closed and not self._is_late:
-            self._is_late = without_facts_before(entry, self._head.closed) != entry
         # Safeguard: nothing is booked into a closed period
         earliest = max(earliest, self._head.closed)
         dating = earliest, now
@@ -246,15 +233,6 @@ class Booking:
         for closed in entry.closed:
             self._close(arrival, closed, min(entry.at or now, now))
         return False
-
-    def _without_exported(self, author: Account, entry: Entry, dated: float, until: float) -> Entry:
-        """Leave out what a lost ledger had exported, if its period has closed again without it."""
-        is_lost, until = until <= self._head.lost_at, min(until, self._head.closed)
-        if dated >= until or not is_lost or open_losses(self._db):
-            return entry
-        if (rest := without_facts_before(entry, until)) != entry:
-            note_left_out(self._db, self._head, author)
-        return rest
 
     def _within_role(self, arrival: Arrival, entry: Entry) -> Entry:
         """Drop what the sender's role cannot know: only a host runs rows."""

@@ -21,7 +21,6 @@ CLOCK = "the loader's clock went back, so usage of this time may be dated in ano
 LOST = "the store was lost or restored, and the nodes' logs may not give all that it had"
 ORPHANS = "requests were resent whose first sending the ledger no longer has, and are not counted"
 UNHEARD = "has had its gap accepted, but may have gone on working"
-EXPORTED = "brought usage that was exported before the store was lost, and is not counted again"
 DAYS = 10**6
 """A gap's `day` has this added for each earlier gap of its kind on that day."""
 
@@ -144,12 +143,6 @@ def put_loss(db: Database, gap: Gap) -> None:
         "DO UPDATE SET until = excluded.until, accepted = excluded.accepted",
         (gap.id, gap.cause, gap.since, gap.until, int(gap.accepted)),
     )
-
-
-def note_left_out(db: Database, head: Head, account: Account) -> None:
-    """Have the open period say that it lacks this. The loss of the store has been accepted."""
-    cause, at = f"{account.node} {EXPORTED}", head.closed
-    put_loss(db, replace(make_gap((cause, at), cause, at, at), accepted=True))
 
 
 def note_loss(db: Database, head: Head, now: float) -> None:

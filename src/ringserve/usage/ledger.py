@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from ringserve.protocol.usage import NEVER, Booked, Gap, Run
 from ringserve.system.sql import Database
-from ringserve.usage import expiry, final, gaps, recovery, rewind, spared, tables
+from ringserve.usage import expiry, gaps, recovery, rewind, spared, tables
 from ringserve.usage.booking import Arrival, Booking
 from ringserve.usage.runs import Account, new_account, read_accounts, write_accounts
 from ringserve.usage.tables import transaction, update
@@ -100,10 +100,6 @@ class Ledger:
         self.deletions_owed += 2 * (booking.requests - head.requests)
         self.latest_checkpoint = max(self.latest_checkpoint, booking.latest_checkpoint)
         return replies
-
-    def exported(self) -> float:
-        with transaction(self._db):
-            return final.last_end(self._db)
 
     def behind(self, until: float) -> list[tuple[Account, Gap]]:
         with transaction(self._db):

@@ -87,9 +87,6 @@ class Reporter:
         """By how much the loader's Unix time is ahead of `clock.now`."""
         self._asked = 0.0
         self._horizon = 0.0
-        self._exported = 0.0
-        self._has_positions = False
-        """Whether the scribe has those of the ledger that is linked now."""
         self._running_since = NEVER
         self._in_round = asyncio.Lock()
         self._round_began: float | None = None
@@ -225,8 +222,6 @@ class Reporter:
             # If the sync has failed, the log is marked as not intact until one succeeds.
             await self._writer.call(partial(self._free_slots, logged))
             await self._remove_idle_streams()
-            exported = self._exported if self._has_positions else 0
-            await self._syncer.call(await self._writer.call(partial(scribe.note_export, exported)))
             self._round_began = None
 
     @property
@@ -266,14 +261,12 @@ class Reporter:
                     self._horizon = min(max(self._horizon, message.horizon), message.now - RESEND_S)
                     self.heard_horizon(self._horizon)
                 self._scribe.clock_went_back = message.went_back
-                self._exported = message.exported
                 if message.through > self._asked:
                     self._asked = message.through
                     self._hurry.set()
         finally:
             self._link = None
-            self._asked = self._exported = 0
-            self._has_positions = False
+            self._asked = 0
             # The next loader's clock may be behind, and this would pass for an answer to it.
             self._writer.begin(partial(setattr, self._scribe, "collected", 0.0))
             sending.cancel()
@@ -283,7 +276,6 @@ class Reporter:
         collected = 0.0
         while True:
             await self._writer.call(partial(self._scribe.take, await replies.get()))
-            self._has_positions = True
             while True:
                 self._news.clear()
                 report = await self._writer.call(self._scribe.report)

@@ -31,12 +31,11 @@ from ringserve.protocol.usage import (
     Closed,
     Delivery,
     Entry,
-    Receipt,
     Report,
     Rings,
     Trouble,
 )
-from ringserve.usage import earlier_records, receipts, record_copy, roster, stream_copy, streams
+from ringserve.usage import earlier_records, record_copy, roster, stream_copy, streams
 from ringserve.usage.log import HARMLESS, REPORT_BYTES, WITH_ROSTER, Disk, Log
 from ringserve.usage.record_copy import RecordCopy
 from ringserve.usage.record_reader import Ranges, RecordReader
@@ -53,7 +52,6 @@ AT_ONCE = 2000
 ENTRY_BYTES = REPORT_BYTES * 15 // 16
 """Of those deliveries. Names that do not compress still fit in a report."""
 COPY = "copy"
-RECEIPTS = "receipts"
 FULL = errno.ENOSPC, errno.EDQUOT
 PASSING = errno.EMFILE, errno.ENFILE, errno.ENOMEM
 
@@ -93,8 +91,6 @@ class Scribe:
         self._ended: list[RecordReader] = []
         self._through = 0.0
         self._has_stopped = self._has_closed = self._has_swept = False
-        self._receipts = receipts.Receipts({})
-        self._saved_receipts: dict[int, Receipt] | None = None
         self._look_back()
 
     def _copy_path(self, run: int, name: str) -> Path:
@@ -104,11 +100,6 @@ class Scribe:
     def _look_back(self) -> None:
         """Take what dead runs have left. What has to wait is tried again in each round."""
         self.log.look_back()
-        if self._saved_receipts is None:
-            with suppress(OSError):
-                path = self._folder / "log" / RECEIPTS
-                self._saved_receipts = dict(_if_readable(lambda: receipts.load(path).items()))
-                self._receipts.by_run = self._receipts.by_run | self._saved_receipts
         with self.log.trying("leftovers"):
             if self.log.knows_the_dead and not self._has_inherited:
                 self._inherit()
@@ -408,26 +399,6 @@ class Scribe:
 
     def take(self, booked: Booked) -> None:
         self.booked.update(booked.positions)
-        if booked.late:
-            self._receipts.note_late(booked.late)
-
-    def note_export(self, until: float) -> Callable[[], None]:
-        """Call it in each round, with 0 unless the ledger that says so has given its positions.
-
-        Return the work of saving the receipts, which may run beside any other method.
-        """
-        self._receipts.note_export(until, self.booked)
-        if self.log.knows_the_dead:
-            self._receipts.keep_only({*self.log.ends, self._run})
-        by_run = dict(self._receipts.by_run)
-
-        def save() -> None:
-            if self._saved_receipts not in (None, by_run):
-                with suppress(OSError):  # The next round tries again.
-                    receipts.save(self._folder / "log" / RECEIPTS, by_run)
-                    self._saved_receipts = by_run
-
-        return save
 
     def report(self) -> Report:
         """The next stretch that the ledger lacks. It is empty if there is none."""
@@ -444,7 +415,6 @@ class Scribe:
             if errors:
                 raise errors[0]
         more = bool(self.log.owed({**self.booked, report.run: report.end}))
-        report = self._receipts.attach(report)
         return replace(report, collected=0 if more else self.collected, more=more)
 
 

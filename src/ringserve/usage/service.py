@@ -122,8 +122,6 @@ class LedgerService:
         self._share_at = 0.0
         self._shared: Journaled | None = None
         self._horizon: float | None = None
-        self._exported = 0.0
-        """The end of the latest final period that the log has confirmed."""
         self._running_since = deque([wire.NEVER], RUNNING_STEPS)
         """The least `Report.running_since` that was heard before each of the horizon's last steps.
         It goes by steps and not by time, since a loader that is paused hears nothing."""
@@ -186,7 +184,7 @@ class LedgerService:
         went_back = any(now < gap.until for gap in self._rewinds)
         went_back |= now + wire.SKEW_S < self._ledger.latest_checkpoint
         node.told_at = clock.now()
-        node.link.send(wire.Collect(node.asked, now, went_back, self._horizon, self._exported))
+        node.link.send(wire.Collect(node.asked, now, went_back, self._horizon))
 
     async def run(self) -> None:
         try:
@@ -219,7 +217,6 @@ class LedgerService:
         while True:
             await _until(self._log_now, RECORD_S)
             done, self._next_record, finished = self._next_record, asyncio.Event(), self._finished
-            exported = await self._insist(partial(call, self._ledger.exported))
             if draft := await self._insist(partial(call, history.draft)):
                 append = self._loader.append
                 parts = [await self._insist(partial(append, *part)) for part in draft.parts()]
@@ -227,10 +224,6 @@ class LedgerService:
                 at = parts[0].index, parts[-1].index, parts[-1].digest
                 await self._insist(partial(call, partial(history.confirm, draft, *at)))
             self._loader.drop_runs(finished)
-            if exported > self._exported:
-                self._exported = exported
-                for node in self._nodes.values():
-                    self._send_collect(node)
             done.set()
 
     async def _insist(self, step: Callable[[], Awaitable[T]]) -> T:
@@ -339,21 +332,11 @@ class LedgerService:
             if message.more or behind or is_last or is_all:
                 self._hurry.set()
             booked = await future
-            if booked.late:
-                booked = await self._without_doubt(booked)
             if booked.positions[message.run] >= message.end:
                 node.collected = max(node.collected, min(message.collected, node.asked))
                 node.has_backlog = message.more
         node.link.send(booked)
         node.free_since = clock.now()
-
-    async def _without_doubt(self, booked: wire.Booked) -> wire.Booked:
-        """A node is told of a closed period only once the log has that."""
-        try:
-            await self._confirm()
-        except StoreError:
-            return replace(booked, late=None)
-        return booked
 
     async def _positions(self, runs: tuple[int, ...]) -> wire.Booked:
         """How far each run is booked. After a takeover all nodes ask, so they share a read."""

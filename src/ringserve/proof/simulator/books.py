@@ -327,8 +327,7 @@ class Books:
             run.is_stale = False
         while scribe.log.owed(scribe.booked):
             (booked,) = ledger.book([Arrival(run.role, run.name, self._now, scribe.report())])
-            scribe.take(replace(booked, late=None) if self._history.has_promise() else booked)
-        scribe.note_export(0 if self._history.has_promise() else ledger.exported())()
+            scribe.take(booked)
 
     def _search(self, query: Query, db: InMemory | None = None) -> Report:
         search = Search(db or self._db, query, Collected(self._now))
