@@ -39,3 +39,5 @@ A single coding cannot do it, because it can copy only what it has already yield
 
 **Cost.** For those clients, also with no proxy: 1.5 µs and 16 bytes a write, and 9 KB a stream. The mark alone takes 0.3 µs and 6 bytes. A program that reads such a response with `iter_raw`
 sees gzip, unless it sends `Accept-Encoding: identity`, as the shipped transport does. The client's error is now `APIConnectionError`.
+A tester, a model, showed that a relay which decodes the body but copies its headers, or the reverse, now fails on every stream (`relay-that-worked-breaks-python-streams.py`).
+We kept the fix, since that failure is loud and the old one was silent, and made it a step of the upgrade.
