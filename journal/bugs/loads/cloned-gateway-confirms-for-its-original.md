@@ -33,4 +33,6 @@ And the loader cannot wait for a boot whose record was lost with the log. That n
 copy holders. Such a leader could refuse the lease, but then a gateway that reboots while holders are away could not serve, which is promised.
 
 **Tests.** `tests/loader/test_reboots.py`, `test_a_gateway_s_clone_does_not_confirm_for_the_machine_that_it_was_copied_from` and
-`test_a_clone_behind_the_same_address_does_not_confirm_for_its_original`. No real NAT or hypervisor was tried, and the simulator's gateways name no boot.
+`test_a_clone_behind_the_same_address_does_not_confirm_for_its_original`. On real processes with the old host paused, a gateway on a copied
+state folder held the load up, and one on its own folder did not. No real NAT or hypervisor was tried. The simulator's gateways name no boot.
+In a one-off run in which they did, and in which departed gateways' leases ended too, 120 seeds passed, half of them aimed at leases.
