@@ -915,7 +915,7 @@ and not all of those have an entry.
 - [A host whose source hung did not ask its peers again](weights/hung-source-hides-the-peers.md)
 - [New weights under an old manifest and the same validator were not noticed](weights/same-validator-kept-old-weights.md)
 - [A standby with a slow link set the pace of every load](weights/slow-standby-sets-the-pace.md)
-- [A starved host sets the pace of its chain](weights/starved-host-sets-the-pace.md)
+- [A starved host set the pace of its chain](weights/starved-host-sets-the-pace.md)
 
 ## Clients and transports
 

@@ -51,3 +51,14 @@ For now the progress names the host that the others fetch through.
 
 Any loader serves the control API, and reads a call's folder on its own machine. But nodes ask only the leader for bytes, so such a load is
 saved and then fails, with a message that says where they looked. [The standby now supplies the bytes](../bugs/weights/folder-on-a-standby-loader.md), if nodes can reach it.
+
+## Three that were studied again, and not tried
+
+**A rollback's lists of tensors past 14 MiB.** Splitting a node's shares over several messages only moves the bound to a link's 64 MiB of unsent bytes, past which the link ends.
+A real fix sends each list once, when a node asks for it. That changes agents, gateways, their memos and the helper's orders, and needs the old form beside it for 0.14.0.
+
+**A forged old mark.** A node that 0.11.0 to 0.14.0 has converted keeps its old marks with no signature, and those releases send none. So a loader that ignored unsigned marks
+would ignore honest ones, and go on from a store that has lost commits. Asking for two nodes fails in the same way if one alone saw the last commit. A needless halt is the lesser harm.
+
+**A `release` token's folders.** Nothing says which folders, URLs or hosts belong to a model, and a new checkpoint is rightly a new path. Refusing the paths that other models
+have loaded is undone by a link or another spelling. A token would have to name its sources and hosts, which is a new trust model.

@@ -9,12 +9,10 @@ from ringserve.backends.folder import WEIGHTS
 from ringserve.loader.rollout import copies
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.values import PlanError
-from ringserve.protocol.weights import Route, Share
-from ringserve.weights.choices import Choices, Search, Supplier
 from ringserve.weights.pinning import read_plan
 from tests.backends.models import tiny_model
 from tests.known.marks import given, known
-from tests.loader.disks import WithDisks, pin_of
+from tests.loader.disks import WithDisks
 from tests.loader.scenes import PAIR, Answering, begin, cut_off, lose, roll_back
 from tests.loader.world import World, plan
 from tests.weights import releases
@@ -82,14 +80,3 @@ def test_a_rollback_s_weights_are_copied_however_long_the_lists_of_tensors_are(m
     given(isinstance(world.ask(op.Replace("h2", "h3")), op.Done))
     lose(world, "h2")
     assert not world.lacking(roll_back(world).generation)
-
-
-@known("hosts wait for the one ahead of them for as long as it sends any bytes")
-def test_a_host_turns_away_from_a_ring_s_host_that_passes_weights_on_very_slowly():
-    pin, starved = pin_of("a"), Supplier("host", "h2")
-    first, *_, last = pin.inventory.pieces
-    routes = dict.fromkeys(range(pin.layers), Route(2, ("h2", "h1")))
-    choices = Choices(Share(1, "https://bucket/a", pin, frozenset(range(pin.layers)), routes))
-    for second in range(3600):
-        choices.fed(first, starved, second)
-    assert choices.next_supplier(Search(last), 3600) != starved

@@ -4,7 +4,7 @@ import pytest
 
 from ringserve.backends.interface import Pin
 from ringserve.backends.inventory import Inventory, Piece
-from ringserve.protocol.weights import Route, Share, Shares
+from ringserve.protocol.weights import Chunk, Route, Share, Shares
 from ringserve.weights.choices import FINAL_S, Choices, Miss, Search, Stored, to_prune
 from ringserve.weights.stock import Report, Stock
 
@@ -83,3 +83,34 @@ def test_layers_that_are_there_do_not_wait_for_those_that_are_added():
     assert (stock.folder(URL, PIN, [0]), stock.folder(URL, PIN, [1])) == ("/depot", None)
     stock.doubt(PIN)
     assert stock.folder(URL, PIN, [0]) is None
+
+
+def pass_on(choices, host, bytes_per_s, *, was_whole=True, since=0):
+    for second in range(since, since + 60):
+        choices.paces.received(host, Chunk(bytes_per_s, 0, was_whole), second)
+
+
+def test_a_host_turns_away_from_a_ring_s_host_that_passes_weights_on_very_slowly():
+    pass_on(choices := at_depth_two(), "b", 1000)
+    assert one_round(choices, Miss.SILENT)[0] == ["a", "b", "d", "h", URL]
+
+
+@pytest.mark.parametrize(("bytes_per_s", "was_whole"), [(1000, False), (10**9, True)])
+def test_a_host_that_keeps_up_or_is_fast_keeps_its_follower(bytes_per_s, was_whole):
+    pass_on(choices := at_depth_two(), "b", bytes_per_s, was_whole=was_whole)
+    assert choices.next_supplier(Search(PIECES[0]), 60).name == "b"
+
+
+def test_a_host_goes_back_to_a_slow_one_if_the_other_is_slower():
+    pass_on(choices := at_depth_two(), "b", 1000)
+    pass_on(choices, "a", 500, since=60)
+    assert choices.next_supplier(Search(PIECES[0]), 120).name == "b"
+
+
+@pytest.mark.parametrize("miss", Miss)
+def test_a_slow_host_is_asked_before_any_origin_and_first_once_the_other_has_failed(miss):
+    pass_on(choices := at_depth_two(), "b", 1000)
+    search = Search(PIECES[0])
+    choices.missed(search, choices.next_supplier(search, 60), miss, "", 60, 60)
+    assert choices.next_supplier(search, 60).name == "b"
+    assert choices.next_supplier(Search(PIECES[0]), 60).name == "b"

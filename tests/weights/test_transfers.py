@@ -4,21 +4,25 @@ import asyncio
 import os
 import shutil
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from itertools import count
 from types import SimpleNamespace
 
 import pytest
+from msgspec.msgpack import Decoder
 
 from ringserve.backends.pieces import lacks
 from ringserve.backends.registry import backend_for
 from ringserve.backends.stand_in import write_model
-from ringserve.protocol.handshake import LinkError
-from ringserve.protocol.weights import Shares
+from ringserve.proof.simulator.loader import SIGNER
+from ringserve.protocol.cluster import Cluster
+from ringserve.protocol.handshake import Identity, LinkError
+from ringserve.protocol.weights import Chunk, Shares, Supply, Want
 from ringserve.weights.arrival import Arrival
-from ringserve.weights.choices import PATIENT_STEPS
+from ringserve.weights.choices import PATIENT_STEPS, Supplier
 from ringserve.weights.depot import Depot, Place
 from ringserve.weights.messages import Setup
+from ringserve.weights.peers import Peers
 from ringserve.weights.pipe import Pipe, invitation
 from ringserve.weights.window import WINDOW_BYTES, DownloadWindow, mark_as_bulk
 from tests.backends.models import QWEN3_MOE_FP8, tiny_model
@@ -81,6 +85,29 @@ async def test_a_host_whose_source_hangs_asks_its_peers_again_before_that_source
             await hosts.fetch("b", web.model, web.pin, [1], ahead="a", limit_s=10)
             assert not lacks(await hosts.whole("a"), web.pin, [1])
     assert asked and len(asked) == len(set(asked))
+
+
+@in_a_loop
+async def test_a_supplier_says_whether_it_had_a_piece_whole_when_it_was_asked(tmp_path, web):
+    web.trickles = True
+    piece = max(web.pin.inventory.needed([1]), key=lambda each: each.size)
+    grant = SIGNER.grant("agent", "b", web.pin.inventory.digest(), frozenset([1]))
+
+    async def first_chunk():
+        with closing(Peers(Identity(Cluster(tmp_path / "cluster"), "agent", "b"))) as peers:
+            peers.addresses = hosts.addresses
+            async with peers.link(Supplier("host", "a")) as (link, _):
+                link.send(Want(1, piece.digest, True, 60, grant))
+                while not isinstance(said := await link.receive(Decoder(Supply)), Chunk):
+                    pass
+                return said
+
+    async with some_hosts(tmp_path) as hosts:
+        hosts.tell("a", web.model, web.pin, [1])
+        assert not (await first_chunk()).was_whole
+        web.trickles = False
+        await hosts.whole("a")
+        assert (await first_chunk()).was_whole
 
 
 @in_a_loop

@@ -106,6 +106,8 @@ class Chunk(Struct, frozen=True, tag=True):
     size: int
     idle_s: float
     """As in `Wait`."""
+    was_whole: bool = False
+    """The listener had the whole piece when it was asked, so nothing ahead of it sets the pace."""
 
 
 class Wait(Struct, frozen=True, tag=True):

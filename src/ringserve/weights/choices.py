@@ -6,6 +6,7 @@ are the loader, the hosts that have the model's folder, and the URL.
 - A node asks the hosts ahead of it in the chain, then those behind, and then the origins. So only
   the chain's first host reaches the origins, which send one copy however long the chain is.
 - Standby loaders come last, and only once the leader has said that it lacks the piece.
+- A host ahead that holds up its chain is asked after the others ahead: see `paces`.
 - While a host ahead is failing too, the node at depth d tries the origins in one round of d + 1.
 - A node waits for a host ahead only while that host receives bytes. It waits longer the deeper it
   is, so the first host that can reach an origin feeds the rest.
@@ -21,6 +22,7 @@ from typing import Literal, NamedTuple
 from ringserve.backends.inventory import DELTA, Piece
 from ringserve.protocol.plan.url import is_url
 from ringserve.protocol.weights import Route, Share
+from ringserve.weights.paces import Paces
 
 FINAL_S = 3.0
 """A failure that waiting cannot mend is final after this long. Holders are known by then."""
@@ -69,6 +71,7 @@ class Choices:
 
     def __init__(self, share: Share) -> None:
         self.share = share
+        self.paces = Paces()
         self._failed_rounds = 0
         self._failing_since: float | None = None
         self._hopeless_since: float | None = None
@@ -119,7 +122,8 @@ class Choices:
     def _candidates(self, search: Search) -> Iterator[Supplier]:
         route = self._route(search.piece)
         trying = search.met(Miss.TRYING)
-        yield from (Supplier("host", name) for name in (() if trying else route.ahead))
+        ahead = (name for name in route.ahead if not trying or self.paces.is_slow(name))
+        yield from (Supplier("host", name) for name in self.paces.fastest_first(ahead))
         yield from (Supplier("host", name) for name in route.behind)
         search.deferred = trying and self._failed_rounds % (route.depth + 1) != route.depth
         yield from () if search.deferred else self._origins()
@@ -141,6 +145,8 @@ class Choices:
         self, search: Search, supplier: Supplier, miss: Miss, cause: str, began: float, now: float
     ) -> None:
         search.misses[supplier] = miss, cause
+        if self.may_wait(search.piece, supplier):
+            self.paces.missed(supplier.name)
         # A delta is only a shortcut, and a source may refuse it and still give the tensor.
         is_optional = supplier.kind == "url" and self.share.inventory.path(search.piece) == DELTA
         if miss is Miss.SILENT and not is_optional:

@@ -344,6 +344,8 @@ class Fetch:
                     if arrival.can_go_on:  # A peer sends the piece from its start.
                         arrival.restart()
                     await arrival.add(partial(pipe.receive, said.size))
+                    if waits:
+                        self.choices.paces.received(supplier.name, said, clock.now())
                     self._check_place(arrival, share)
                 elif isinstance(said, Again):
                     arrival.restart()

@@ -138,18 +138,26 @@ class Supplies:
                             await arrival.news.wait()
         if not (place := await asyncio.to_thread(self._depot.find, want.digest)):
             return Lack()
+        was_whole = not sent
         while sent < place.piece.size:
-            sent = await send(place, sent, place.piece.size)
+            sent = await send(place, sent, place.piece.size, was_whole)
         return Whole()
 
     async def _send(
-        self, link: Link, pipe: Pipe, want: Want, place: Place, start: int, end: int
+        self,
+        link: Link,
+        pipe: Pipe,
+        want: Want,
+        place: Place,
+        start: int,
+        end: int,
+        was_whole: bool = False,
     ) -> int:
         """Send one chunk, and return where the next starts."""
         size = min(end - start, chunk_bytes(place.piece.size))
         send = partial(pipe.send, place.path, place.piece.offset + start, size)
         async with self._turns:
-            link.send(Chunk(size, self._idle_s(want)))
+            link.send(Chunk(size, self._idle_s(want), was_whole))
             self._window.admit(pipe.socket, size)
             sending = asyncio.get_running_loop().run_in_executor(None, send)
             await asyncio.wait([sending], timeout=TURN_S)
