@@ -1,6 +1,7 @@
 """A stream whose connection was cut keeps its place, and its tenant's limits still hold."""
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.head.admission import Admission
 from ringserve.protocol.sessions import HOLD_S
@@ -66,4 +67,23 @@ def test_a_begun_stream_is_resumed_though_its_choices_now_exceed_its_tenant_s_li
     rest = ring.post(body, event_id, sessions=2)
     assert ring.post(BODY, sessions=2).error.code == "overloaded"
     ring.run_dry()
+    assert rest.has_ended and not rest.error
+
+
+def test_a_begun_stream_is_resumed_though_its_prompts_now_exceed_its_tenant_s_cache_rows(ring):
+    body = BODY | {"prompt": [[number + 1] * 40 for number in range(4)]}
+    rest = ring.post(body, cut_stream(ring, body, cache_rows=9000), cache_rows=50)
+    ring.run(60)
+    assert rest.has_ended and not rest.error
+
+
+def test_a_begun_stream_is_resumed_though_its_choices_now_exceed_the_plan_s_sessions(ring):
+    event_id = cut_stream(ring, body := BODY | {"n": 3})
+    ring.head.limits = replace(ring.limits, sessions=2)
+    [generation] = ring.gateway.rings.generations.values()
+    plan = replace(generation.load.plan, limits=replace(generation.limits, sessions=2))
+    generation.load = replace(generation.load, plan=plan)
+    assert ring.post(body).error.status == 400
+    rest = ring.post(body, event_id)
+    ring.run(60)
     assert rest.has_ended and not rest.error

@@ -279,12 +279,11 @@ class Request:
     def check_choices(self, generation: Generation, *, has_begun: bool) -> None:
         """Each choice is a session, and no ring would ever admit more than its limit at once.
 
-        A stream that has begun outlasts a change of its tenant's limit.
+        A stream that has begun outlasts a change of those limits.
         """
         extras, most = self.arrival.ask.extras, generation.limits.sessions
-        if not has_begun:
-            most = min(most, self.grant.share.sessions or most)
-        if extras.choices > most:
+        most = min(most, self.grant.share.sessions or most)
+        if extras.choices > most and not has_begun:
             problem = f"asks for {extras.choices} choices, and a ring runs {most} of yours at once"
             raise invalid("n" if extras.n > 1 else "prompt", problem)
 

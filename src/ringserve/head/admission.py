@@ -195,12 +195,15 @@ class Admission:
         tenant, tenants = session.tenant, self._work.tenants
         choices = session.request.choices
         held = self._work.allowance.held(tenant.name, with_flex=False) + session.request.elsewhere
-        # Only a stream that began under a higher limit has more seats than its tenant may hold.
+        # Only a stream that began under a higher limit needs more than its tenant may hold.
         seats = min(session.seats, tenant.share.sessions or session.seats)
-        more = Holdings(seats - 1, choices.extra_rows if choices else 0)
+        rows = choices.extra_rows if choices else 0
+        more = Holdings(seats - 1, min(rows, max(0, tenant.share.cache_rows - 1)))
         if tenant.share.is_reached_by(held + more):
             return False
-        free = limits.sessions - tenants.sessions - (session.seats - 1)
+        # One that needs more than the whole ring would shut its tenant out until that was empty.
+        has_outgrown = session.seats > limits.sessions and session.request.client_resumes
+        free = limits.sessions - tenants.sessions - (session.seats - 1) * (not has_outgrown)
         if free > 0:
             return True
         if tenant.sessions + session.seats > tenants.share_of(tenant) * limits.sessions:
