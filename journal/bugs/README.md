@@ -167,6 +167,7 @@ and not all of those have an entry.
 - [A rollback waited for an earlier generation's drain](loads/rollback-waits-for-a-long-drain.md)
 - [The simulator's checker dated an unload too early](loads/the-checker-dated-an-unload-too-early.md)
 - [The loader's count of a lease's day could wait for other work](loads/count-of-a-lease-waits-for-news.md)
+- [The checker missed a dead host that a stage had moved to](loads/checker-missed-a-dead-host-of-a-move.md)
 
 ## The store and its leader
 

@@ -84,8 +84,17 @@ The aim was 50,000. A seed takes about 3 s of a core, and these runs had only th
 | `668cb575` | 306718206310 | 8,188 | Two more never ended: [a resume filled the gateway's memory](../bugs/resends/resume-after-a-recovery-fills-the-memory.md) |
 | `3ccfacb3` | 438728838581 | 2,214 | One more never ended, and passes with that fix. One [skipped a count of a lease](../bugs/loads/count-of-a-lease-waits-for-news.md) |
 | `bc81f21e` | 268812912426 | 3,207 | None |
+| `7a4b656c` | 154178562638 | 4,044 | One, 154178563796, met a stated limit, and still fails |
 
-Both bugs were the product's, and both came with fixes for 0.15.0. No check was loosened. From `3ccfacb3` on, the runs have the narrower excuses below.
+That is 17,653 in all. Each run was stopped with up to 11 seeds under way, which are not counted.
+
+In 154178563796, a host that held no copy of the log went back to a disk with no mark. The loader's disk then went back to before any node had joined, and began a second log with that host before it had heard a holder.
+The guarantees say that those two look like a new cluster. The simulator withholds that pair only if the loader's disk goes first. It was left so, and what the
+product does when a holder then joins was not followed. Waiting some seconds for more nodes might narrow that limit, and was not tried.
+
+Another run found [a host that the checker had missed](../bugs/loads/checker-missed-a-dead-host-of-a-move.md), at seed 344423920802.
+
+The two linked bugs of the table were the product's, and both came with fixes for 0.15.0. From `3ccfacb3` on, the runs have the narrower excuses below.
 
 ## Excuses and weaker tests
 

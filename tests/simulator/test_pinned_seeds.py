@@ -63,3 +63,7 @@ def test_a_rollback_that_began_on_a_standby_may_move_to_the_recovered_host_of_it
 
 def test_a_quiet_loader_counts_a_lease_s_time_when_that_is_due(tmp_path):
     assert not simulate(438728838979, write_models(tmp_path)).failure
+
+
+def test_a_blank_loader_cannot_name_the_dead_host_that_a_stage_had_moved_to(tmp_path):
+    assert not simulate(344423920802, write_models(tmp_path)).failure

@@ -12,7 +12,7 @@ from ringserve.backends.interface import Pin
 from ringserve.backends.pieces import take_inventory
 from ringserve.backends.registry import backend_for
 from ringserve.loader.journal.records import Noted, Record
-from ringserve.proof.history import LoadCommand, ReplaceCommand, UnloadCommand
+from ringserve.proof.history import LoadCommand, Processes, ReplaceCommand, UnloadCommand
 from ringserve.proof.simulator.devices import CACHE_ROWS, CONTEXT_TOKENS, WIDEST_STAGE
 from ringserve.proof.simulator.network import Dialler
 from ringserve.proof.simulator.site import Site
@@ -289,7 +289,9 @@ class Operator(Process):
             world.reached["unload with no copy yet"] += 1
             site.limits.uncopied.setdefault(generation, began_at)
         used = {host for ring in load.plan.rings for host in ring.hosts}
-        used.update(stage.host for stage in site.stages if stage.generation == generation)
+        # A host that a stage has moved to may be down now, and start it again later.
+        lists = (each.stages for each in world.history if isinstance(each, Processes))
+        used.update(s.host for stages in lists for s in stages if s.generation == generation)
         hosts += site.limits.unknown_hosts(used, began_at, has_copy=has_copy)
         doubled = site.limits.doubled_hosts(generation, began_at)
         world.history.append(UnloadCommand(began_at, world.now, generation, error, hosts, doubled))
