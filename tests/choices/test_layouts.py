@@ -10,6 +10,7 @@ from ringserve.gateway import reply
 from ringserve.gateway.api import streams
 from ringserve.gateway.api.request import parse
 from tests.choices import joined
+from tests.known.marks import known
 
 BODY = {"messages": [{"role": "user", "content": "Hi"}], "seed": 1, "max_tokens": 8}
 BODY |= {"stream": True, "ignore_eos": True, "return_token_ids": True}
@@ -60,6 +61,12 @@ def test_a_stream_in_the_new_layout_has_ids_that_0_14_0_refuses(stream, more, he
     events = stream(BODY | more, helper)
     assert not any(READ_BY_0_14_0.fullmatch(event_id) for event_id, _ in events)
     assert resumes_after_every_event(stream, BODY | more, helper, events)
+
+
+@known("the new layout does not wait for an upgrade's last step")
+@each_layout
+def test_a_stream_with_token_ids_can_move_to_0_14_0(stream, more, helper):
+    assert all(READ_BY_0_14_0.fullmatch(event_id) for event_id, _ in stream(BODY | more, helper))
 
 
 @pytest.mark.parametrize(

@@ -18,6 +18,7 @@ from ringserve.protocol.rates import Debts
 from ringserve.protocol.sessions import Cancel
 from tests.faults.scenario import EAST, listens
 from tests.gateway.rig import END, SERVING, Client, Rig, begun, load
+from tests.known.marks import known
 
 PLAIN = Grant(canaries=False)
 SLOW = Grant(tokens_per_minute=60)
@@ -202,7 +203,15 @@ def test_a_resume_is_known_to_be_true_after_its_ring_has_moved():
     assert is_true_resume(after.core.rings, request)
 
 
-@pytest.mark.parametrize(("was", "is_known"), [(3, True), (99_998, True), (100_001, False)])
+@pytest.mark.parametrize(
+    ("was", "is_known"),
+    [
+        (3, True),
+        (99_998, True),
+        (100_001, False),
+        pytest.param(50, True, marks=known("only the first and last placements are tried")),
+    ],
+)
 def test_few_placements_are_tried_though_a_recovery_has_skipped_many(monkeypatch, was, is_known):
     before, after, moved = Rig(load(1, a=SERVING)), Rig(), load(1, a=SERVING)
     client, opened = begun(before)

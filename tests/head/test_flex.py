@@ -103,18 +103,19 @@ def test_flex_work_waits_through_an_overload_unless_its_ring_drains(drains):
 
 
 @pytest.mark.parametrize("share", [Share(sessions=2), Share(cache_rows=200)])
-@pytest.mark.parametrize("is_overloaded", [False, True])
-def test_a_tenant_s_limits_hold_in_a_drain_and_it_still_ends(share, is_overloaded, monkeypatch):
+@pytest.mark.parametrize(("overload", "places"), [(None, 2), ({"tenant": "other"}, 2), ({}, 1)])
+def test_a_tenant_s_limits_hold_in_a_drain_and_it_still_ends(share, overload, places, monkeypatch):
+    """If the tenant's own chats take all its places, just one flex session goes on."""
     monkeypatch.setattr(flex_work, "PATIENCE_S", 0.5)
     ring = Pipeline(4, row_s=4e-4)
-    chat = [ring.ask(30_000, 1, resumed=True, tenant="other") for _ in range(4 * is_overloaded)]
+    chat = [ring.ask(30_000, 1, resumed=True, **overload) for _ in range(4) if overload is not None]
     flex = [ring.ask(100, 20, flex=True, share=share) for _ in range(8)]
     ring.head.closing.assigned(1, leaving=True)
     most = 0
     for _ in range(400):
         ring.run(0.1)
         most = max(most, sum(bool(each.tokens) and not each.finished for each in flex))
-    assert most == 2 and all(each.finished for each in flex)
+    assert most == places and all(each.finished for each in flex)
     assert not any(each.finished for each in chat[-1:])
 
 

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
+from tests.known.marks import given, known
 from tests.loader.losses import loaded
 from tests.loader.world import PIN, plan, why
 
@@ -51,8 +52,8 @@ def test_a_change_that_the_log_has_and_every_node_missed_is_not_lost(shown):
     memories = {name: node.known for name, node in world.nodes.items()}
     world.ask(CHANGES[shown])
     world.run(10)
-    for name, known in memories.items():
-        world[name].known = known
+    for name, memory in memories.items():
+        world[name].known = memory
     world.restore_latest()
     assert world.ask(op.GetOffer()).lost_changes == ()
 
@@ -67,5 +68,15 @@ def test_the_offer_foretells_the_outage_of_a_canary_whose_base_is_retired(shown)
     world.run(10)
     assert foretold == (2,) * ("no_ring" in world.problems()) == (2,) * ("promoted" in shown)
     assert not isinstance(world.ask(op.Promote(2, force=True)), op.Failure)
+    world.run(10)
+    assert "no_ring" not in world.problems()
+
+
+@known("a recovery takes the promotion back, and a retired generation stays retired")
+def test_a_model_serves_after_a_recovery_has_taken_its_promotion_back():
+    world, backup = changed_since_a_backup(shown := "generation 2 was promoted")
+    world.restore(backup)
+    world.run(3)
+    given(world.recover(taken_back=(shown,)) == op.Done())
     world.run(10)
     assert "no_ring" not in world.problems()

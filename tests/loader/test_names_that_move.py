@@ -103,7 +103,7 @@ def test_a_clone_behind_the_same_address_does_not_confirm_for_its_original(machi
         world.set_up(False, "g1")
         world.run(4)
         world.nodes["g1"] = Node("gateway", "g1", world["g1"].known, incarnation=incarnation)
-        world["g1"].machine = world["g1"].boot = name
+        world["g1"].machine, world["g1"].boot = name, name and "the same boot"
 
     start_on("first", 2)
     world.load(ON_H1)

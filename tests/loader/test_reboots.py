@@ -6,6 +6,7 @@ import pytest
 
 from ringserve.protocol import operator as op
 from ringserve.system import linux
+from tests.known.marks import given, known
 from tests.loader.scenes import cut_off, pass_hours
 from tests.loader.world import Node, World, plan, why
 
@@ -84,6 +85,25 @@ def test_after_a_recovery_an_earlier_boot_is_fenced_only_by_all_the_hosts(when, 
         world.nodes["h1"] = Node("agent", "h1", incarnation=2, port=2)
     result = world.load(ON_H2)
     assert isinstance(result, op.Settled) if host == "returns" else AWAITED in why(result)
+
+
+@known("after a recovery, only the boots in the surviving log are awaited")
+def test_a_clone_whose_start_was_lost_with_the_log_is_awaited():
+    world = World("h1 h2")
+    world.load(ON_H1)
+    copy, original = world.backup(), world["g1"]
+    boot_again(world)
+    clone = world["g1"]
+    world.set_up(False, "h1", "g1")
+    world.run(4)
+    world.restore(copy)
+    world.nodes["g1"] = Node("gateway", "g1", original.known, incarnation=clone.incarnation + 1)
+    world["g1"].boot = original.boot
+    world.run(5)
+    given(world.recover() == op.Done())
+    result = world.load(ON_H2)
+    given(clone.boot != original.boot and clone.lease_until > world.now)
+    assert isinstance(result, op.Failure)
 
 
 def test_a_copied_state_folder_or_a_reboot_makes_another_boot(tmp_path, monkeypatch):

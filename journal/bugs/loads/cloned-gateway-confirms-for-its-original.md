@@ -31,6 +31,8 @@ ends a day after the change. After `recover` from a log that predates a reboot, 
 **What no design can tell apart.** A copy of a running machine's memory sends the very bytes that its original would after a cut.
 And the loader cannot wait for a boot whose record was lost with the log. That needs the loss of the store, or of a leader that ran without its
 copy holders. Such a leader could refuse the lease, but then a gateway that reboots while holders are away could not serve, which is promised.
+A reviewer, a model, rejected that second case as a limit: after `recover`, a load could always wait for every host or for a day. It is an open bug, and
+`test_a_clone_whose_start_was_lost_with_the_log_is_awaited` is expected to fail.
 
 **Tests.** `tests/loader/test_reboots.py`, `test_a_gateway_s_clone_does_not_confirm_for_the_machine_that_it_was_copied_from` and
 `test_a_clone_behind_the_same_address_does_not_confirm_for_its_original`. On real processes with the old host paused, a gateway on a copied

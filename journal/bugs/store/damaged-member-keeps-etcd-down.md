@@ -9,7 +9,8 @@ Found by an independent tester, a model: `operator2`, find 5, `damaged-member-ke
 **Fix.** Each member counts the cold starts in a row in which its etcd ended by itself. After three, it is taken for an empty disk, if the other two have data and have not failed.
 Its term still counts. It then joins them anew. The script's store is back in 5 s.
 
-**Why that is safe.** An empty disk is already passed over in this way. A commit is lost only if a second member is on an old disk, which is two bad disks at once.
+**Why that is safe.** An empty disk is already passed over in this way. A commit is lost only if a second member is on an old disk, which is two faults at once.
+The first need not be a bad disk: anything that ends only that member's etcd three times counts, such as a taken port or a lack of memory.
 A cause that stops every member, such as a bad certificate, gives all of them failures, and so passes none over.
 
 **Tests.** `test_after_a_blackout_two_sound_members_start_without_a_later_one_that_cannot_run` and `test_the_latest_log_is_passed_over_only_if_its_etcd_alone_keeps_failing`.
