@@ -127,3 +127,46 @@ Another model read these, and ran nothing.
 | The test of a rollback beside a shorter drain lost its check that the rollback finishes. | Rejected, and restored. |
 | A ring that has just emptied takes no long turn. | Incomplete. A gateway that never saw the ring at work in its drain can still give it one. |
 | The figures of the two runs of 84 rings. | Five statements were wrong or lacked a condition, and were corrected. |
+
+## The changes from `668cb575` to `d84c15bc`
+
+Another model, which wrote none of them, read each change to an existing test, a checker, the simulator, the manual and the README. It read little of the product's code, and few of the new tests.
+It ran every expected failure, and the tests that it changed or added. It ran no simulator, no record and no scene of its own on real processes. Every other verdict comes from reading.
+No other reader has checked its own changes, which are named below.
+
+| What changed | Verdict |
+|---|---|
+| **Tests** | |
+| In the test of a tenant's limits in a drain, the overload comes from another tenant. | Rejected, since that changed its workload. The old scene is back beside the new one, and demands one flex session. Its old two came on top of a full limit. |
+| The test of a clone behind the same address gives each machine its own boot. | Its case of a reboot asserted the bug. Rejected in part, since the clone then differed in two ways. It again differs only by its machine. |
+| The test of reading etcd's log first stops other writers. | As strict. It has the same commits and assertions, and compared two moments that another writer could separate. |
+| Stored clusters run at a chosen age, and no resend may get a second answer. | Stricter, with two more ages. Their gateways sweep no old memos, which those tests never checked. |
+| A torn copy of a record gives 5 rows, and lost memory all 8. The killed agent's test waits up to 60 s for its copy. | Accepted. They are exact, and demand more. The known issue names a copy that misses the real 2 ms. |
+| Details may stay set aside past 35 days. | Weaker, and accepted. The old demand was the cause of an unbilled log, and both new bounds are tested. |
+| The test of a budget that cuts a character is expected to fail again, and its helper's test is gone. | Accepted. The fix was undone for a worse bug, and the demand is the same. |
+| A direct stream to a Python client has gzip. | The old assertions were the bug's cause. A relay that parts a coding from its bytes now fails, which is loud, and in the changelog. |
+| Other expected failures now pass, and four are replaced by narrower ones. | Accepted. Each old scene is in a passing test. That of a starved host now gives rates in place of a time. |
+| Short leases shorten their step in every module. A pinned test is renamed, and mocks and arguments follow the code. | As strict. |
+| **Checkers and the simulator** | |
+| Excuses for unloads with no copy, other rings' disks and refused amendments, and none for a model with no name. | All are narrower. The short run of the record leaves out only the new rule about sound hosts. |
+| The lone loader's consent and the copies of records follow the product. | As strict. The simulator runs neither a gateway's copy of its streams nor its boot, so only other tests cover those fixes. |
+| A crash that repeats on the same rows clears a ring's short stops. | Accepted. It is bounded, and has its cost in the journal. |
+| `074a7d48`: the judge knows the gap that follows an accepted one. | Confirmed as strict. It is allowed only for a node that was lost, and excuses no bill. |
+| **Limits and arguments** | |
+| A copy of a running VM's memory counts as the same gateway. | Accepted. It sends the same bytes, and a gateway's word is promised to suffice. |
+| So does a copy of its disk, if the record of its start is lost. | Rejected. After `recover`, a load could wait for every host or for a day. It is an open bug, whose test passes once the log has that record. |
+| 0.14.0 refuses to resume some streams of 0.15.0. | Rejected as a mere cost. No request is to fail in an upgrade, and the layout could wait for its last step. It is an open bug. |
+| After a promotion is taken back, most requests can get 503. | Rejected as a limit. A warning is no fix, and the argument is a choice of design. It is an open bug. |
+| A gateway tries 32 placements to know a resumed stream. | Rejected as a limit, since it refuses nothing and counts the stream again. It is an open bug, and far smaller than the one that it replaced. |
+| One flex session of a tenant goes on in a drain, beyond its limit. | Accepted. Otherwise the drain cuts it or never ends, or flex work refuses another request. Each of those breaks a promise too. |
+| A resumed stream may exceed a lowered limit, or a gateway's backlog. | Accepted, since it is promised its place. Only connections and memory bound the repeats of one event id, and no test floods with them. |
+| A period can list a request by its hash. 0.14.0's `batch` refuses some outputs. Capacity is for random arrivals. | Accepted. The first is final before the id is known, the second is loud, and the third defines a figure. |
+| [No reader can hide all later thinking and keep all text.](../bugs/models/later-thinking-was-not-hidden.md#why-no-reader-can-be-right) | Accepted. Two models give the same ids with two meanings, which holds even if trained models seldom do. Its known issue rightly stays. |
+| No mask suits both spellings of a number, and no coding shows every hidden cut. | Accepted as failed attempts, and not as proofs. Rewinding would fix the first, and stacked codings most of the second. Both stay open bugs. |
+| [A member whose etcd keeps failing counts as a lost disk.](../bugs/store/damaged-member-keeps-etcd-down.md) | Accepted. With both others sound, one of them has each commit. "Two bad disks" was too narrow, since a taken port counts as the first, and was corrected. |
+| A host sees its rings' prompts. | Confirmed. It computes them, and the frozen promises trust nodes. |
+| No checksum covers a value in mid-computation, or a program's variables. | Confirmed as the frozen promise's own limit. Computing twice would catch passing faults, but not lasting ones, nor one in the comparison. |
+| A loss of power leaves a gap in usage. | Confirmed only as the frozen promise's own limit. It is avoidable by syncing each batch, at the cost of the promise that a stalled disk stops no stream. |
+| **Known issues** | |
+| Each named test exists and fails as expected. | True. Two rows have no test, and say why. Two expected failures were not named, and now are. The row of a late log lacked `--keep`. |
+| The tables. | Accepted with two doubts. A budget's half character is not in the first table, since the text is still the reference's. Nor is a rollback's missing copy, since a warning comes first and the source can be kept. |

@@ -5,7 +5,7 @@ Another model gave these verdicts at `5f719423`. It wrote the changes for K56 an
 
 **What was checked.** Every test in the table was run there: 182 cases passed, and 34 failed as expected, which the table marks with "fails". Each verdict rests on that, and on reading the bug's entry,
 the [known issues](../../README.md#known-issues) and the [guarantees](../../docs/reference/guarantees.md). The fixes' code was not reviewed, no fix of another's was taken out, and no tester's script was run again.
-"Only read" means that no test was run. Figures are those of the linked entries.
+"Only read" means that no test was run. Figures are those of the linked entries. A later reader brought K5, K8 and K41 up to date.
 
 | | The bug | Verdict | What is left | Tests |
 |---|---|---|---|---|
@@ -13,10 +13,10 @@ the [known issues](../../README.md#known-issues) and the [guarantees](../../docs
 | K2 | A resend moves a bill to flex | [Fixed](../bugs/usage/resend-moved-a-bill-to-flex.md) |  | `tests/usage/test_tiers.py` |
 | K3 | A name's former machine confirms records | [Fixed](../bugs/store/former-machine-confirms-records.md) |  | `test_a_name_s_former_machine_confirms_nothing_that_its_present_one_lacks` |
 | K4 | Records are lost after `recover` gave holders up | A limit | The simulator still withholds that fault. | Only read |
-| K5 | A cut-off gateway outlives its lease | [Narrowed](../bugs/loads/cloned-gateway-confirms-for-its-original.md) | Clones are fixed. A frozen clock, a copied memory and an unnamed gateway are limits. | `tests/loader/test_reboots.py` |
+| K5 | A cut-off gateway outlives its lease | [Narrowed](../bugs/loads/cloned-gateway-confirms-for-its-original.md) | Clones are fixed, unless the record of one's start is lost. A frozen clock, a copied memory and an unnamed gateway are limits. | `tests/loader/test_reboots.py` |
 | K6 | All disks go back together | A limit |  | Only read |
 | K7 | `recover` takes changes back | [Narrowed](../bugs/store/recover-takes-changes-back-in-silence.md) | It lists them and needs consent, but keeps none. | `tests/loader/test_lost_changes.py` |
-| K8 | Bills after every copy is lost | [Narrowed](../bugs/usage/bills-after-the-loss-of-every-copy.md) | Two cases of a late log are open. | `tests/usage/test_receipts.py`, `test_an_export_is_the_same_though_a_log_first_comes_after_the_loss_of_every_copy` (fails), `test_a_request_that_ran_across_an_export_is_billed_once_after_a_recovery` (fails) |
+| K8 | Bills after every copy is lost | [Open](../bugs/usage/bills-after-the-loss-of-every-copy.md) | A fix was undone. | `test_a_final_export_is_the_same_after_the_loss_of_every_copy` (fails), `test_a_log_that_comes_after_a_recovery_is_not_billed_a_second_time` (fails) |
 | K9 | A lost key gets a second answer | [Narrowed](../bugs/resends/last-keys-have-no-mark.md) | A limit remains if no mark survives. | `test_a_binding_comes_with_a_mark_that_would_show_its_loss` |
 | K10 | Mixed or stale weights | [Narrowed](../bugs/weights/same-validator-kept-old-weights.md) | A half-overwritten folder with no manifest is open. | `test_a_file_that_changes_under_the_same_size_and_validator_is_noticed`, `test_a_folder_with_no_manifest_that_is_half_overwritten_is_refused` (fails) |
 | K11 | A cut stream looks whole | [Narrowed](../bugs/clients/cut-within-a-write.md) | A cut within one write is open for some clients. | `test_the_python_client_raises_wherever_a_hidden_cut_falls`, `test_the_javascript_client_raises_wherever_a_hidden_cut_falls` (fails) |
@@ -49,7 +49,7 @@ the [known issues](../../README.md#known-issues) and the [guarantees](../../docs
 | K38 | Answers outgrow a slow ring's cache | Open |  | `test_many_answers_that_outgrow_a_slow_rings_cache_do_not_pause_for_minutes` (fails) |
 | K39 | A stream loses ring and gateway | [Narrowed](../decisions/pauses-in-a-cell.md) | One real run had a p99 of about 7 s. Streams with no copy are open. | `test_a_stream_with_no_copy_that_lost_its_head_with_its_gateway_is_not_decoded_again` (fails) |
 | K40 | Stops under `torch`, and frozen stages | [Narrowed](../bugs/hosts/stops-within-experts.md) | The frozen stage is open. | `test_a_host_that_keeps_stopping_within_its_experts_is_replaced`, `test_a_stage_that_is_paused_for_longer_than_hung_s_is_not_restarted` (fails) |
-| K41 | A key's 410, and intricate schemas | [Narrowed](../bugs/models/intricate-schema-ends-in-an-error.md) | The key is open. | `test_a_value_may_begin_in_thousands_of_ways`, `test_a_key_whose_gateway_died_before_answering_is_free_after_a_reload` (fails) |
+| K41 | A key's 410, and intricate schemas | [Narrowed](../bugs/models/intricate-schema-ends-in-an-error.md) | The key is open, and so is a part that nothing fits. | `test_a_value_may_begin_in_thousands_of_ways`, `test_a_key_whose_gateway_died_before_answering_is_free_after_a_reload` (fails) |
 | K42 | No late copy for a rollback | [Narrowed](../bugs/weights/rollback-lost-with-a-replaced-host.md) | Lists over 14 MiB are open. | `tests/loader/test_copies.py`, `test_a_rollback_s_weights_are_copied_however_long_the_lists_of_tensors_are` (fails) |
 | K43 | A stopping gateway | [Narrowed](../bugs/gateway/closing-port-resets-a-connection.md) | The reset is fixed. The explicit refusals are stated limits. | `test_a_connection_that_comes_just_as_the_port_closes_is_refused_and_not_reset` |
 | K44 | One slow layer a stage | [Fixed](../bugs/admission/stages-of-one-slow-layer.md) | The cell was next run with quick layers. | `test_a_ring_of_one_slow_layer_a_stage_is_on_time_as_one_of_eight_quick_ones_is` |
