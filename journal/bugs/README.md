@@ -8,6 +8,7 @@ and not all of those have an entry.
 ## Loads, rollbacks, canaries and drains
 
 - [An amendment of a rollback ignored `rings_at_a_time`](loads/amended-rollback-stops-all-rings.md)
+- [An amendment beside a canary of weights alone harmed the serving generation](loads/amendment-beside-a-canary-harms-the-other-side.md)
 - [Older weights answered new conversations after `serving`](loads/older-weights-answer-after-serving.md)
 - [A gateway that had left long ago held up a load for a day](loads/long-gone-gateway-holds-up-a-load.md)
 - [A draining ring that had just emptied took a long turn](loads/empty-ring-takes-a-long-turn.md)

@@ -14,7 +14,7 @@ from tests.backends.models import tiny_model
 from tests.known.marks import given, known
 from tests.loader.disks import WithDisks
 from tests.loader.scenes import PAIR, Answering, begin, cut_off, lose, roll_back
-from tests.loader.world import World, plan
+from tests.loader.world import Node, World, plan
 from tests.weights import releases
 from tests.weights.releases import release, upload
 
@@ -80,3 +80,15 @@ def test_a_rollback_s_weights_are_copied_however_long_the_lists_of_tensors_are(m
     given(isinstance(world.ask(op.Replace("h2", "h3")), op.Done))
     lose(world, "h2")
     assert not world.lacking(roll_back(world).generation)
+
+
+@known("the gateway and the hosts may all be clones, whose originals still run")
+def test_a_load_completes_after_a_power_cut_that_gave_every_host_a_new_address():
+    world = World("h1 h2")
+    world.load(ON_H1)
+    world.set_up(False, "g1", "h1")
+    world.run(4)
+    world.nodes["g1"] = Node("gateway", "g1", world["g1"].known, incarnation=2)
+    world.nodes["h1"] = Node("agent", "h1", world["h1"].known, incarnation=2, port=2)
+    world.run(5)
+    assert isinstance(world.load(ON_H2), op.Settled)

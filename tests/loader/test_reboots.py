@@ -113,3 +113,16 @@ def test_a_copied_state_folder_or_a_reboot_makes_another_boot(tmp_path, monkeypa
     (later := tmp_path / "boot_id").write_text("another")
     monkeypatch.setattr(linux, "BOOT_ID", later)
     assert linux.boot_of(state) != said
+
+
+@pytest.mark.parametrize("old_host", ["confirms", "is lost", "is another machine"])
+def test_a_host_that_a_ring_has_left_answers_for_an_earlier_boot(old_host):
+    world = World("h1 h2")
+    world.load(ON_H1)
+    boot_again(world)
+    world["h1"].up = old_host == "confirms"
+    assert isinstance(world.ask(op.Replace("h1", "h2")), op.Done)
+    if old_host == "is another machine":
+        world.nodes["h1"] = Node("agent", "h1", incarnation=2, port=2, source="10.0.0.9")
+    world.run(5)
+    assert isinstance(world.load(ON_H2), op.Settled) == (old_host == "confirms")

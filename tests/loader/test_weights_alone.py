@@ -276,3 +276,29 @@ def test_a_displaced_plan_is_told_that_it_still_comes_into_force(world):
     saved = begin(world, replace(MOVED, model="b"), next=True)
     world.ship("c", FIRST, next=True)
     assert "generation 4, which keeps its plan" in why(world.ask(op.Wait(saved.generation)))
+
+
+def test_a_slow_canary_does_not_undo_a_later_unload_of_the_canary(world):
+    finish(world, world.ship("b", FIRST, share=0.05))
+    world.run(20)
+    world.ask(op.Unload(2))
+    assert "a later call" in why(world.ship("b", FIRST, share=0.5, age_s=15))
+
+
+def test_a_canary_s_swap_of_a_host_and_a_standby_leaves_the_other_side_its_standby(world):
+    finish(world, world.save(plan("a", PAIR, "h3")))
+    finish(world, canary := world.ship("b", FIRST, share=0.1))
+    assert isinstance(world.ask(op.Amend(plan("b", {"east": "h1 h3"}, "h2"), PIN)), op.Saved)
+    world.ask(op.Abort(canary.generation))
+    [east] = world.ask(op.GetLoad("today")).load.plan.rings
+    assert {*east.hosts, *east.standby} == {"h1", "h2", "h3"} and len(east.standby) == 1
+
+
+def test_a_canary_s_amendment_that_is_undone_leaves_no_limit_on_the_other_side(world):
+    finish(world, world.ship("b", FIRST, share=0.1))
+    world["h3"].crashing_models.add("b")
+    amended = replace(plan("b", PAIR | {"west": "h3"}), limits=MOVED.limits)
+    world.ask(op.Amend(amended, PIN))
+    assert "ring west stage 0 on host h3 failed" in why(world.ask(op.Wait(2)))
+    world.ask(op.Abort(2))
+    assert sessions(world) == 4096

@@ -28,6 +28,10 @@ clean stop, the earlier boot counts as a gateway that is cut off. A reviewer, a 
 `--until serving` waits until the old heads have closed. If an old ring's hosts are all lost too, the load is complete only after a day. All this
 ends a day after the change. After `recover` from a log that predates a reboot, the load waits for every host, or for a day if one is lost.
 
+**What a later tester found,** also a model (`reboot-and-move-hold-a-load-for-a-day.py`). After a reboot, a move of all of a ring's hosts held the next load for a day, though every node was up.
+Only hosts that had stayed were asked. A host that the last move has left now answers too (`LiveRing.former_witnesses`, and `test_a_host_that_a_ring_has_left_answers_for_an_earlier_boot`).
+If all of a ring's hosts return on new addresses, the wait remains, and is a known issue. We kept the fix, since that is a wait while the new weights serve, and the old bug gave old weights.
+
 **What no design can tell apart.** A copy of a running machine's memory sends the very bytes that its original would after a cut.
 And the loader cannot wait for a boot whose record was lost with the log. That needs the loss of the store, or of a leader that ran without its
 copy holders. Such a leader could refuse the lease, but then a gateway that reboots while holders are away could not serve, which is promised.

@@ -122,12 +122,7 @@ def amend(intent: Intent, plan: Plan, written: Plan, *, serves: bool) -> Intent:
         before = intent.canary_before or (intent.canary if serves else None)
         if before and set(before.ring_names) == set(amended.ring_names):
             before = None
-        if amended.follows == "plan":  # The operator did not choose these weights.
-            earlier = intent.canary.plan
-            want, good = (
-                t and _with_settings(t, earlier, plan) for t in (intent.want, intent.good)
-            )
-            intent = replace(_with_good(intent, good) if good else intent, want=want)
+        intent = _beside_canary(intent, plan)
         return replace(intent, canary=amended, canary_before=before and _on_hosts_of(before, plan))
     good, queued = intent.good, intent.queued
     if queued and queued.follows == "plan":  # A loader of 0.14.0 would start it as it stands.
@@ -144,6 +139,14 @@ def amend(intent: Intent, plan: Plan, written: Plan, *, serves: bool) -> Intent:
     return _with_good(replace(intent, want=amended), _on_hosts_of(good, plan))
 
 
+def _beside_canary(intent: Intent, plan: Plan) -> Intent:
+    """As a canary of weights alone gets this plan, its changed settings reach the other side."""
+    if not (canary := intent.canary) or canary.follows != "plan":
+        return intent
+    want, good = (t and _with_settings(t, canary.plan, plan) for t in (intent.want, intent.good))
+    return replace(_with_good(intent, good) if good else intent, want=want)
+
+
 def _with_settings(target: Target, before: Plan, after: Plan) -> Target:
     """The target, with the limits, reload settings and standbys that `after` has changed."""
     limits = dict(asdict(after.limits).items() - asdict(before.limits).items())
@@ -153,8 +156,15 @@ def _with_settings(target: Target, before: Plan, after: Plan) -> Target:
     had = {ring.name: ring.standby for ring in before.rings}
     standbys = {r.name: r.standby for r in after.rings if r.standby != had.get(r.name)}
 
+    def with_standbys(ring: Ring) -> Ring:
+        """Where `after` has made a standby of one of its hosts, it keeps those that it had."""
+        new = standbys.get(ring.name, ring.standby)
+        spare = [host for host in new if host not in ring.hosts]
+        kept = ring.standby if len(spare) < len(new) else ()
+        return replace(ring, standby=tuple(dict.fromkeys((*spare, *kept))))
+
     def changed(plan: Plan) -> Plan:
-        rings = tuple(replace(r, standby=standbys.get(r.name, r.standby)) for r in plan.rings)
+        rings = tuple(with_standbys(r) if r.name in standbys else r for r in plan.rings)
         plan = replace(plan, limits=replace(plan.limits, **limits))
         return replace(plan, rings=rings, reload=replace(plan.reload, **reload))
 
@@ -168,6 +178,8 @@ def _on_hosts_of(way_back: Target, plan: Plan) -> Target:
 
 def fail_canary(intent: Intent) -> Intent:
     """Undo its amendment, or with none under way, end it."""
+    if intent.canary_before:
+        intent = _beside_canary(intent, intent.canary_before.plan)
     return replace(intent, canary=intent.canary_before, canary_before=None)
 
 

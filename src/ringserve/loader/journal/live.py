@@ -83,6 +83,8 @@ class LiveRing(Struct):
     """Hosts whose name has passed to another machine since the ring began."""
     earlier_boots: frozenset[str] = frozenset()
     """Gateways that knew this ring in an earlier boot, whose lease may still run."""
+    former_witnesses: tuple[str, ...] = ()
+    """Hosts that its last move has left, and whose fence stops all of its earlier placements."""
 
     @property
     def name(self) -> str:

@@ -468,7 +468,9 @@ class State(Struct):
             ring.strays -= {("gateway", name) for name in ended}
 
     def _leave(self, record: records.NodeLeft) -> None:
-        self.has_lost_hosts |= record.role == "agent"
+        if record.role == "agent":
+            self.has_lost_hosts = True
+            self._drop_witness(record.name)
         if record.role == "gateway" and not record.stopped:
             self.departures[record.name] = 0
             for ring in self._every_ring():
@@ -495,7 +497,13 @@ class State(Struct):
                 ring.strays |= {("gateway", record.name)}
             ring.forgotten -= {record.name}
 
+    def _drop_witness(self, host: str) -> None:
+        """Another machine may have its name from now on."""
+        for ring in self.rings():
+            ring.former_witnesses = tuple(each for each in ring.former_witnesses if each != host)
+
     def _note_new_address(self, host: str, *, is_new_machine: bool) -> None:
+        self._drop_witness(host)
         for ring in (*self.rings(), *self.unsilenced.values()):
             if ring.state != RingState.WAITING and host in ring.hosts:
                 ring.newcomers += () if host in ring.newcomers else (host,)
@@ -504,6 +512,8 @@ class State(Struct):
     def _note_stray(self, role: NodeRole, name: str) -> None:
         if role == "gateway":
             self.departures[name] = 0
+        else:
+            self._drop_witness(name)
         if role == "gateway" and (self.halted or name in self.gateways_unfenced):
             self.gateways_unfenced |= {name + FORMER}
         for ring in (*self.rings(), *self.unsilenced.values()):
@@ -549,6 +559,7 @@ class State(Struct):
         ring.id = replace(ring.id, placement=placement)
         ring.ring = ring.ring.placed_on(hosts)
         ring.hosts = ring.ring.hosts
+        ring.former_witnesses = tuple(sorted(stayed - {*ring.newcomers, *ring.hosts}))
         ring.newcomers = tuple(h for h in ring.hosts if h in ring.newcomers or h not in stayed)
         self._note_busy()
         self._move_targets(ring, left, move)

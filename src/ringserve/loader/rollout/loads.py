@@ -567,8 +567,11 @@ def retire(review: Review, generation: int, age_s: float = 0) -> None:
                 review.journal.write(records.LoadStopped(each.generation, outcome))
         # Calls that awaited this leader arrive in any order, and an unload that came after such a
         # load would have left it alone too.
-        if intent.want != state.intents[lineage].want and not order.awaited_leader(review, age_s):
-            intent = order.noted(review, intent, age_s, "weights")
+        if not order.awaited_leader(review, age_s):
+            if intent.want != state.intents[lineage].want:
+                intent = order.noted(review, intent, age_s, "weights")
+            if intent.canary != state.intents[lineage].canary:
+                intent = order.noted(review, intent, age_s, "canary")
         review.journal.intend(lineage, intent)
     review.journal.retire_generations(generation, generation)
 

@@ -89,7 +89,7 @@ def _has_only_this_placement(review: Review, ring: LiveRing) -> bool:
     def has_heard(node: Node | None) -> bool:
         return node is not None and node.has(state.sequence)
 
-    if any(has_heard(fleet.agents.get(host)) for host in witnesses(ring)):
+    if any(map(has_heard, map(fleet.agents.get, (*witnesses(ring), *ring.former_witnesses)))):
         return True
     is_unknown = ring.forgotten or ring.former_gateways or state.gateways_unfenced
     return not is_unknown and all(has_heard(fleet.gateways.get(name)) for name in state.gateways)
