@@ -382,3 +382,14 @@ def test_a_stream_that_its_paused_head_does_not_hold_waits_as_one_that_was_never
     other.report(1, "a")
     other.wait(1)
     assert other.run([b" a", b" b", b" c"]).client.text == " c"
+
+
+def test_a_resumed_stream_s_token_gap_leaves_out_the_tokens_that_its_client_had(broken):
+    again = Gateway().send(broken.events[-1][0])
+    [asked] = again.sent[Resume]
+    known = b"".join(transcribed(7, b" %c" % letter) for letter in b"abc")
+    again.hear(Held(asked.ring, asked.session, known, 0, 2))
+    again.wait(0.5)
+    again.run([b" d"], start=3)
+    again.wait(2)
+    assert [row.token_gap_s for row in again.status.tenants] == [0.5]

@@ -127,7 +127,7 @@ class Answers:
             position = request.arrival.position
             is_known = position is not None and index < position.end
             if is_known:
-                behind[request] = None
+                behind[request], draft.known_at = None, now
             elif not request.is_decoding:
                 request.note_decode(now, message.prefill_s.get(session, 0))
             is_counted = not (is_known or request.arrival.ask.flex)

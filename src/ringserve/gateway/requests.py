@@ -102,6 +102,8 @@ class Draft:
     """See `Delivery`."""
     completion_id: str = ""
     first_token_at: float = 0
+    known_at: float = 0
+    """When it got the last token that a resuming client has already."""
     flowing: bool = False
     """The client has had its first token, and gets each later one at once."""
     listed: bool = False
@@ -119,6 +121,13 @@ class Draft:
     @property
     def completion_tokens(self) -> int:
         return max(0, len(self.tokens) - self.uncounted)
+
+    def mean_gap_s(self, now: float, known: int) -> float:
+        """Between the tokens of one choice. The `known` first ones may have come all at once."""
+        several = self.prompt.several
+        new = (len(self.tokens) - known) // (several.choices.count if several else 1)
+        since, gaps = (self.known_at, new) if known else (self.first_token_at, self.mean_length - 1)
+        return (now - since) / gaps if gaps > 0 else 0
 
     @property
     def mean_length(self) -> int:

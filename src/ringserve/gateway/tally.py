@@ -154,7 +154,8 @@ class Tally:
         prompt_tokens = len(draft.prompt.tokens)
         first_token_s = draft.first_token_at - request.arrived_at
         decode_s = now - draft.first_token_at
-        mean_gap_s = decode_s / (made - 1) if made > 1 else 0
+        position = request.arrival.position
+        mean_gap_s = draft.mean_gap_s(now, position.end if position else 0)
         row = TenantRow(*request.who, 1, 0, 0, first_token_s, mean_gap_s)
         self.recent.answers.append(row)
         tenant = self._of_tenant(row.tenant).tiers[row.tier]
