@@ -17,6 +17,9 @@ bugs, what held, and the leads that were left. [The bugs' entries](../../bugs/RE
 | [`record2`](record2/FINDS.md) | `668cb575`: a record of clients under faults, against every promise | 5 |
 | [`clients2`](clients2/FINDS.md) | The same: `batch`, the official clients, proxies and a million bills, through upgrades | 3 |
 | [`operator2`](operator2/FINDS.md) | The same: the deployment guide, `recover` and damaged disks | 7 |
+| [`fix-store`](fix-store/FINDS.md) | The fixes for `operator2`'s finds | 5 |
+| [`fix-usage`](fix-usage/FINDS.md) | Counts on disk, late logs, and the receipts that were then undone | 4 |
+| [`fix-streams`](fix-streams/FINDS.md) | The later fixes to resumed streams, schemas, the door and `status` | 5 |
 
 A script takes the program from `RINGSERVE`. It exits with 1 if its bug shows, 0 if the product is right, and 2 if its harness failed.
-`--control` leaves the trigger out. The fixes for the last six folders' finds have had no tester of their own.
+`--control` leaves the trigger out. Some take 0.14.0's from `RINGSERVE_OLD`, and their ports from `PORTS`.
