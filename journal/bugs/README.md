@@ -865,6 +865,7 @@ and not all of those have an entry.
 ## Weights and their sources
 
 - [Any node's credential fetched all weights](weights/any-credential-fetches-any-weights.md)
+- [A URL's expired credentials kept a model down](weights/expired-credentials-keep-a-model-down.md)
 - [A bucket's settings were mixed up, or ended in a panic](weights/bucket-settings.md)
 - [`check` deleted a running load's download](weights/check-deletes-a-download.md)
 - [A `check` beside a `load` made it serve another source's model](weights/check-swapped-a-load-s-model.md)

@@ -53,6 +53,15 @@ async def test_a_download_that_is_broken_off_goes_on_where_it_was(tmp_path, web)
 
 
 @in_a_loop
+async def test_a_host_reads_the_bare_url_once_the_plan_s_credentials_are_refused(tmp_path, web):
+    web.admits = lambda request: "Authorization" not in request.headers
+    expired = web.model.replace("//", "//user:expired@")
+    async with some_hosts(tmp_path) as hosts, asyncio.timeout(60):
+        folder = await hosts.fetch("a", web.model, web.pin, [1], private_url=expired)
+        assert not lacks(folder, web.pin, [1])
+
+
+@in_a_loop
 async def test_no_transfer_through_a_slow_standby_is_waited_out(tmp_path, web):
     write_model(tmp_path / "www" / "large", 2, 7, layer_mb=20)  # A layer trickles for 5 minutes.
     model, pin = f"{web.url}/large", pinned(web.folder / "large")

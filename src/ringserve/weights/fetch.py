@@ -21,6 +21,7 @@ from ringserve.backends.pieces import HASHING_THREADS, has_more, read_range, sta
 from ringserve.backends.registry import backend_named
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import cause_of
+from ringserve.protocol.plan.url import has_credentials
 from ringserve.protocol.weights import Again, Chunk, Lack, Share, Supply, Want, Whole, chunk_bytes
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
@@ -30,7 +31,7 @@ from ringserve.weights.choices import Choices, Miss, Search, Supplier, in_order
 from ringserve.weights.depot import Depot, Place
 from ringserve.weights.peers import Peers
 from ringserve.weights.pipe import SILENT_S
-from ringserve.weights.remote import MissingError, OutageError, Source
+from ringserve.weights.remote import MissingError, OutageError, RefusedError, Source
 from ringserve.weights.stock import Report
 from ringserve.weights.window import DownloadWindow
 
@@ -305,8 +306,20 @@ class Fetch:
         return found
 
     async def _download(self, supplier: Supplier, arrival: Arrival) -> None:
-        share = self.choices.share
-        piece, url = arrival.place.piece, share.private_url or supplier.name
+        """The plan's credentials may have expired, while this machine has some of its own."""
+        url = self.choices.share.private_url or supplier.name
+        try:
+            await self._download_from(url, supplier, arrival)
+        except RefusedError as refusal:
+            if not has_credentials(url):
+                raise
+            try:
+                await self._download_from(supplier.name, supplier, arrival)
+            except RefusedError:
+                raise refusal from None
+
+    async def _download_from(self, url: str, supplier: Supplier, arrival: Arrival) -> None:
+        share, piece = self.choices.share, arrival.place.piece
         if url not in self._sources:
             self._sources[url] = Source(url, has_rivals=True)
         rest = piece.offset + arrival.written, piece.size - arrival.written, chunk_bytes(piece.size)
