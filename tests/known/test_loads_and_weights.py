@@ -92,3 +92,16 @@ def test_a_load_completes_after_a_power_cut_that_gave_every_host_a_new_address()
     world.nodes["h1"] = Node("agent", "h1", world["h1"].known, incarnation=2, port=2)
     world.run(5)
     assert isinstance(world.load(ON_H2), op.Settled)
+
+
+@known("only a host in contact can show that an earlier boot has lost the ring")
+def test_a_load_completes_after_a_reboot_while_a_drained_ring_s_hosts_are_off():
+    world, rings = World("h1 h2"), {"east": "h1", "west": "h2"}
+    world.load(plan("a", rings))
+    world.set_up(False, "g1")
+    world.run(4)
+    world.nodes["g1"] = Node("gateway", "g1", world["g1"].known, incarnation=2)
+    world.run(1)
+    given(isinstance(world.ask(op.Drain(rings=("west",))), op.Done))
+    world["h2"].up = False
+    assert isinstance(world.load(plan("b", rings)), op.Settled)

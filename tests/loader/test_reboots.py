@@ -8,7 +8,7 @@ from ringserve.protocol import operator as op
 from ringserve.system import linux
 from tests.known.marks import given, known
 from tests.loader.scenes import cut_off, pass_hours
-from tests.loader.world import Node, World, plan, why
+from tests.loader.world import PIN, Node, World, plan, why
 
 ON_H1, ON_H2 = plan("a", {"east": "h1"}), plan("b", {"east": "h2"})
 AWAITED = "g1 (as it was before it booted again"
@@ -126,3 +126,33 @@ def test_a_host_that_a_ring_has_left_answers_for_an_earlier_boot(old_host):
         world.nodes["h1"] = Node("agent", "h1", incarnation=2, port=2, source="10.0.0.9")
     world.run(5)
     assert isinstance(world.load(ON_H2), op.Settled) == (old_host == "confirms")
+
+
+def test_a_removed_ring_s_hosts_may_be_switched_off_once_they_have_the_fence():
+    world = World("h1 h2")
+    world.load(plan("a", {"east": "h1", "west": "h2"}))
+    boot_again(world)
+    world.ask(op.Amend(ON_H1, PIN))
+    while not world.core.state.unsilenced or not world.core.fleet.agents["h2"].has(
+        world.core.state.sequence
+    ):
+        world.run(0.1)
+    world.run(0.3)
+    assert world.core.state.unsilenced
+    world["h2"].up = False
+    assert isinstance(world.load(plan("b", {"east": "h1"})), op.Settled)
+
+
+def test_serving_waits_for_an_old_ring_in_reach_though_none_of_its_hosts_is_a_witness():
+    world = World("h1 h2", "g1 g2")
+    world.load(ON_H1)
+    boot_again(world)
+    world.nodes["h1"] = Node("agent", "h1", world["h1"].known, incarnation=2, port=2)
+    world.run(5)
+    world["h1"].busy = world["g1"].busy = True
+    cut_off(world, "g2")
+    world.run(5)
+    waiting = world.begin(op.Wait(world.save(ON_H2).generation, until="serving"))
+    assert world.answer(waiting, 30) is None and world.core.state.live[2].has_served
+    world["h1"].busy = world["g1"].busy = False
+    assert isinstance(world.answer(waiting), op.Settled)

@@ -19,6 +19,9 @@ class Deadlines:
     def __bool__(self) -> bool:
         return bool(self._began)
 
+    def __contains__(self, name: Hashable) -> bool:
+        return name in self._began
+
     def passed(self, name: Hashable, limit_s: float, *, holds: bool = True) -> bool:
         """Whether a condition has held for so long. If it does not hold now, that clears it."""
         if not holds:

@@ -143,7 +143,9 @@ def _older_in_use(review: Review, load: LiveLoad) -> str:
 
 
 def _is_in_reach(review: Review, ring: LiveRing) -> bool:
-    return any(host in review.fleet.agents for host in witnesses(ring))
+    """Once it is retired, only a witness can tell more."""
+    hosts = witnesses(ring) if ring.state == RingState.RETIRED else ring.hosts
+    return any(host in review.fleet.agents for host in hosts)
 
 
 def _notes(review: Review, load: LiveLoad) -> Iterator[str]:

@@ -102,5 +102,6 @@ def _silenced(review: Review, ring: LiveRing) -> bool:
     agents = review.fleet.agents
     is_fenced = any(host in agents and agents[host].has(ring.sequence) for host in witnesses(ring))
     deadlines = review.deadlines("silence", ring.id)
+    is_fenced |= "fenced" in deadlines and bool(witnesses(ring))  # It may be switched off since.
     # Safeguard: and then the lease, twice over
     return deadlines.passed("fenced", LEASE_SLACK * ring.lease_s, holds=is_fenced)
