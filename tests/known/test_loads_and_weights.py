@@ -105,3 +105,18 @@ def test_a_load_completes_after_a_reboot_while_a_drained_ring_s_hosts_are_off():
     given(isinstance(world.ask(op.Drain(rings=("west",))), op.Done))
     world["h2"].up = False
     assert isinstance(world.load(plan("b", rings)), op.Settled)
+
+
+@known("only the hosts that the last move has left are remembered")
+def test_a_load_completes_after_a_reboot_and_two_moves_in_the_first_host_s_absence():
+    world = World("h1 h2 h3")
+    world.load(ON_H1)
+    world.set_up(False, "g1", "h1")
+    world.run(4)
+    world.nodes["g1"] = Node("gateway", "g1", world["g1"].known, incarnation=2)
+    world.run(1)
+    for old, new in ("h1", "h2"), ("h2", "h3"):
+        given(isinstance(world.ask(op.Replace(old, new)), op.Done))
+    world.set_up(True, "h1")
+    world.run(5)
+    assert isinstance(world.load(ON_H2), op.Settled)

@@ -1,12 +1,14 @@
 """Any loader may read a plan's folder on its own machine, so any may have to supply it."""
 
-from unittest.mock import Mock
+import asyncio
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
 from ringserve.loader.shell import LoaderNode
 from ringserve.protocol.weights import Share
 from ringserve.weights.choices import Choices, Miss, Search, Supplier
+from ringserve.weights.fetch import Fetch
 from tests.loader.disks import pin_of
 from tests.postgres import postgres  # noqa: F401
 from tests.weights.standbys import EAST, model_of_the_standby, needs_root
@@ -34,3 +36,20 @@ def test_a_standby_takes_no_link_that_is_meant_for_the_leader():
     standby, caller = Mock(_leadership=None), Mock()
     LoaderNode._supply(standby, caller)
     caller.close.assert_called_once()
+
+
+def test_a_standby_that_has_supplied_a_piece_is_awaited_when_it_falls_silent():
+    async def ask(_, arrival):
+        arrival.is_right = bool(pieces)
+        arrival.written += pieces.pop() if pieces else 0
+        return Miss.SILENT, "no link"
+
+    def verdicts():
+        fetch = Fetch(1, Share(1, "/models/a", pin_of("a"), frozenset()), Mock(), MagicMock())
+        fetch._peers, fetch._ask = Mock(standbys=lambda: [Supplier("standby", "l2")]), ask
+        return [asyncio.run(fetch._ask_standbys(Mock(attempt=0, written=0)))[0] for _ in range(2)]
+
+    pieces = []
+    assert verdicts()[-1] is Miss.LACKS
+    pieces = [100]
+    assert verdicts()[-1] is Miss.SILENT

@@ -32,7 +32,7 @@ ends a day after the change. After `recover` from a log that predates a reboot, 
 Only hosts that had stayed were asked. A host that the last move has left now answers too (`LiveRing.former_witnesses`, and `test_a_host_that_a_ring_has_left_answers_for_an_earlier_boot`).
 With no witness, `--until serving` also took a ring for out of reach, and returned while a cut-off gateway gave old weights (`reboot-and-move-let-old-weights-answer.py`). It now asks the present hosts.
 A removed ring's host that had the fence and was then switched off ended the count of its lease (`reboot-and-maintenance-hold-a-load-for-a-day.py --removed`), and no longer does.
-If all of a ring's hosts return on new addresses, or are switched off after a `drain`, the wait remains, and is a known issue. We kept the fix, since that is a wait while the new weights serve, and the old bug gave old weights.
+If all of a ring's hosts return on new addresses, are switched off after a `drain`, or move twice before the first return (`second-move-holds-a-load-for-a-day.py`), the wait remains, and is a known issue. We kept the fix, since that is a wait while the new weights serve, and the old bug gave old weights.
 
 **What no design can tell apart.** A copy of a running machine's memory sends the very bytes that its original would after a cut.
 And the loader cannot wait for a boot whose record was lost with the log. That needs the loss of the store, or of a leader that ran without its

@@ -15,3 +15,6 @@ meant for the leader, whether from 0.14.0 or through a balancer, and 0.14.0 clos
 **Tests.** `tests/weights/test_standby_loaders.py`. `test_a_standby_s_model_is_loaded_though_nodes_reach_only_the_leader` is expected to fail, since the leader would have to relay the bytes.
 
 **Cost.** If nobody has the folder, a hung standby delays the error by 8 s. A standby offers no ended load, so hosts copy a rollback's weights only from the leader and from each other.
+
+**A later find,** by a tester that is a model (`standby-restart-fails-a-load.py`). If that standby restarted in mid-fetch, its silence counted as a lack, and the load failed in 4 s.
+A standby that has sent anything is now awaited like any other supplier: `test_a_standby_that_has_supplied_a_piece_is_awaited_when_it_falls_silent`.

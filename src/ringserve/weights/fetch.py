@@ -65,6 +65,8 @@ class Fetch:
         self._error, self._final = "", False
         self._sources: dict[str, Source] = {}
         self._window = DownloadWindow()
+        self._standbys: set[Supplier] = set()
+        """The standby loaders that have sent anything."""
         self._rerouted = asyncio.Event()
         self._refused: tuple[object, str] = None, ""
         self.choices.worked(clock.now())
@@ -293,16 +295,19 @@ class Fetch:
         return Miss.WRONG, f"{supplier} has other bytes than the pinned ones"
 
     async def _ask_standbys(self, arrival: Arrival) -> tuple[Miss, str]:
-        """One that sends nothing holds up no verdict, since it may be down, or of 0.14.0."""
+        """One that has sent nothing holds up no verdict, since it may be down, or of 0.14.0."""
         found = Miss.LACKS, ""
         for standby in self._peers.standbys():
             before = arrival.attempt, arrival.written
             miss = await self._ask(standby, arrival)
+            if has_sent := (arrival.attempt, arrival.written) != before:
+                self._standbys.add(standby)
             if arrival.is_right:
                 break
-            if (arrival.attempt, arrival.written) != before:
-                found = miss
+            if has_sent:
                 arrival.restart()
+            if standby in self._standbys and found[0] is not Miss.SILENT:
+                found = miss
         return found
 
     async def _download(self, supplier: Supplier, arrival: Arrival) -> None:
