@@ -128,10 +128,10 @@ Another model read these, and ran nothing.
 | A ring that has just emptied takes no long turn. | Incomplete. A gateway that never saw the ring at work in its drain can still give it one. |
 | The figures of the two runs of 84 rings. | Five statements were wrong or lacked a condition, and were corrected. |
 
-## The changes from `668cb575` to `d84c15bc`
+## The changes from `668cb575` to `d57e7a08`
 
 Another model, which wrote none of them, read each change to an existing test, a checker, the simulator, the manual and the README. It read little of the product's code, and few of the new tests.
-It ran every expected failure, and the tests that it changed or added. It ran no simulator, no record and no scene of its own on real processes. Every other verdict comes from reading.
+It ran every expected failure, the tests that it changed or added, and one seed of the simulator. It ran no record and no tester's script. Every other verdict comes from reading.
 No other reader has checked its own changes, which are named below.
 
 | What changed | Verdict |
@@ -145,12 +145,14 @@ No other reader has checked its own changes, which are named below.
 | Details may stay set aside past 35 days. | Weaker, and accepted. The old demand was the cause of an unbilled log, and both new bounds are tested. |
 | The test of a budget that cuts a character is expected to fail again, and its helper's test is gone. | Accepted. The fix was undone for a worse bug, and the demand is the same. |
 | A direct stream to a Python client has gzip. | The old assertions were the bug's cause. A relay that parts a coding from its bytes now fails, which is loud, and in the changelog. |
-| Other expected failures now pass, and four are replaced by narrower ones. | Accepted. Each old scene is in a passing test. That of a starved host now gives rates in place of a time. |
+| Other expected failures now pass, and five are replaced by narrower ones. | Accepted. Each old scene is in a passing test. That of a starved host now gives rates in place of a time, and a standby loader is asked in the second round. |
 | Short leases shorten their step in every module. A pinned test is renamed, and mocks and arguments follow the code. | As strict. |
 | **Checkers and the simulator** | |
 | Excuses for unloads with no copy, other rings' disks and refused amendments, and none for a model with no name. | All are narrower. The short run of the record leaves out only the new rule about sound hosts. |
 | The lone loader's consent and the copies of records follow the product. | As strict. The simulator runs neither a gateway's copy of its streams nor its boot, so only other tests cover those fixes. |
-| A crash that repeats on the same rows clears a ring's short stops. | Accepted. It is bounded, and has its cost in the journal. |
+| A blank loader's unload is excused for every host that has had one of its stages. | Wider, and accepted. It is the stated limit, under the same conditions. |
+| Seed 154178563796 loses a confirmed record, and has no test. | It was run, and fails so. Its author's account, which was not traced, is a limit that 0.14.0 states. Accepted with doubt, since a wait might narrow it and was not tried. |
+| A crash that repeats on the same rows clears a ring's short stops. | Rejected at `d57e7a08`. A tester, a model, reports that a bad host then keeps its place while short answers finish, so the stated bound never applies. |
 | `074a7d48`: the judge knows the gap that follows an accepted one. | Confirmed as strict. It is allowed only for a node that was lost, and excuses no bill. |
 | **Limits and arguments** | |
 | A copy of a running VM's memory counts as the same gateway. | Accepted. It sends the same bytes, and a gateway's word is promised to suffice. |
@@ -169,4 +171,5 @@ No other reader has checked its own changes, which are named below.
 | A loss of power leaves a gap in usage. | Confirmed only as the frozen promise's own limit. It is avoidable by syncing each batch, at the cost of the promise that a stalled disk stops no stream. |
 | **Known issues** | |
 | Each named test exists and fails as expected. | True. Two rows have no test, and say why. Two expected failures were not named, and now are. The row of a late log lacked `--keep`. |
+| Testers' latest finds. | At `d57e7a08`, these had neither a fix nor a row: that bad host, a flood that sheds tenants just within their shares, and keys that are lost when a later holder returns after `forget`. |
 | The tables. | Accepted with two doubts. A budget's half character is not in the first table, since the text is still the reference's. Nor is a rollback's missing copy, since a warning comes first and the source can be kept. |
