@@ -4,9 +4,10 @@ import numpy as np
 import pytest
 
 from ringserve.backends.answer import Finish
-from ringserve.head.suspects import FORGIVEN_S, MOST_IN_A_ROW, STRIKES
+from ringserve.head.suspects import FORGIVEN_S, MOST_EXCUSED, STRIKES
 from ringserve.protocol.ring import Alarm
 from tests.head.ring import RING, Pipeline
+from tests.known.marks import known
 
 
 class Crashing(Pipeline):
@@ -76,11 +77,30 @@ def repeats(ring):
     return ring.head.report(True, ring.now).repeated_crashes
 
 
-def test_the_loader_hears_of_crashes_that_come_again_on_the_same_rows():
+def with_fatal_prompts_among_sound_ones(count):
     ring = Crashing(lambda table: (table["token"] == 666).any())
-    for number in range(2 * MOST_IN_A_ROW):
+    for number in range(count):
         ring.ask([number, 666], 5), ring.run(3), ring.ask(3, 2), ring.run_dry()
-    assert repeats(ring) == 2 * MOST_IN_A_ROW * (STRIKES - 1)
+    return ring
+
+
+def test_the_loader_hears_of_crashes_that_come_again_on_the_same_rows():
+    assert repeats(with_fatal_prompts_among_sound_ones(MOST_EXCUSED)) == MOST_EXCUSED * (
+        STRIKES - 1
+    )
+
+
+@known("the head cannot tell many fatal prompts from a bad host")
+def test_any_number_of_fatal_prompts_gets_no_host_replaced():
+    count = 2 * MOST_EXCUSED
+    assert repeats(with_fatal_prompts_among_sound_ones(count)) == count * (STRIKES - 1)
+
+
+def test_a_host_that_crashes_only_on_long_prompts_is_not_excused_for_ever():
+    ring = Crashing(lambda table: (table["position"] > 20).any())
+    for number in range(2 * MOST_EXCUSED):
+        ring.ask([number] * 30, 5), ring.run(3), ring.ask(3, 2), ring.run_dry()
+    assert repeats(ring) == MOST_EXCUSED * (STRIKES - 1)
 
 
 def test_crashes_on_ever_other_rows_are_left_to_count_against_their_host():
@@ -95,6 +115,6 @@ def test_crashes_on_ever_other_rows_are_left_to_count_against_their_host():
 
 def test_a_host_that_crashes_on_every_request_is_not_excused_for_ever():
     ring = Crashing(lambda table: True)
-    for _ in range(2 * MOST_IN_A_ROW):
+    for _ in range(2 * MOST_EXCUSED):
         ring.ask(3, 2), ring.run_dry()
-    assert repeats(ring) == MOST_IN_A_ROW * (STRIKES - 1)
+    assert repeats(ring) == MOST_EXCUSED * (STRIKES - 1)

@@ -250,8 +250,7 @@ class Head:
         if self.epoch and self.epoch.number == alarm.epoch:
             self._close_epoch()
         if alarm.crashed and self._closed and self._closed.number == alarm.epoch:
-            spans = self._closed.spans_of(*alarm.crashed)
-            culprit = self._suspects.crashed(spans, self._totals.finished, now)
+            culprit = self._suspects.crashed(self._closed.spans_of(*alarm.crashed), now)
             if culprit and self._service:
                 self.notes.append(f"ended request {culprit.request.request.hex()}: {CRASHED}")
                 self._service.fail(culprit, CRASHED, now)

@@ -22,8 +22,8 @@ FORGIVEN_S = 600.0
 """After so long with no crash, all strikes and prompts are forgotten."""
 MOST_PARTS = 4
 """A step's suspects are divided into so many steps. Each costs its stages their fixed time."""
-MOST_IN_A_ROW = 8
-"""If so many requests end this way with no answer finished between them, a host may be at fault."""
+MOST_EXCUSED = 8
+"""Once so many requests have ended this way, a host may be at fault, though others succeed."""
 CRASHED = f"this request has crashed a stage {STRIKES} times"
 
 
@@ -38,23 +38,20 @@ class Suspects:
         self._forgiven_at = 0.0
         self._crashed_on: dict[bytes, tuple[int, int]] = {}
         """By request, its positions in the last crash that it was in."""
-        self._finished = self._in_a_row = 0
+        self._ended = 0
         self.repeated_crashes = 0
         """See `RingReport`."""
 
-    def crashed(self, spans: Sequence[Span], finished: int, now: float) -> Session | None:
-        """Take the rows on which a stage has crashed. Return a session whose request must end.
-
-        `finished` counts the head's whole answers.
-        """
-        self._note_repeat(spans, finished)
+    def crashed(self, spans: Sequence[Span], now: float) -> Session | None:
+        """Take the rows on which a stage has crashed. Return a session whose request must end."""
+        self._note_repeat(spans)
         sessions = {session.request.request: session for session, _, _ in spans}
         self._strikes.update(sessions.keys())
         self._forgiven_at = now + FORGIVEN_S
         most = max((self._strikes[each] for each in sessions), default=0)
         if len(sessions) == 1 and most >= STRIKES:
             self._clear_strikes()
-            self._in_a_row += 1
+            self._ended += 1
             request = spans[0][0].whole.request
             self._fatal[request.tenant].add(_hash_of(request))
             return spans[0][0]
@@ -62,9 +59,8 @@ class Suspects:
             self._apart = {each for each in sessions if self._strikes[each] == most}
         return None
 
-    def _note_repeat(self, spans: Sequence[Span], finished: int) -> None:
-        self._in_a_row *= finished == self._finished
-        self._finished, is_repeat = finished, False
+    def _note_repeat(self, spans: Sequence[Span]) -> None:
+        is_repeat = False
         rows: dict[bytes, tuple[int, int]] = {}
         for session, start, end in spans:
             first, last = self._crashed_on.get(request := session.request.request, (0, 0))
@@ -72,7 +68,7 @@ class Suspects:
             first, last = rows.get(request, (start, end))  # Of all its choices.
             rows[request] = min(first, start), max(last, end)
         self._crashed_on |= rows
-        self.repeated_crashes += is_repeat and self._in_a_row < MOST_IN_A_ROW
+        self.repeated_crashes += is_repeat and self._ended < MOST_EXCUSED
 
     def _clear_strikes(self) -> None:
         self._strikes.clear()
@@ -86,6 +82,7 @@ class Suspects:
         if now > self._forgiven_at:
             self._clear_strikes()
             self._fatal.clear()
+            self._ended = 0
 
     def divide(self, spans: list[Span]) -> list[list[Span]]:
         """Return the steps that these rows must run as, or none if no suspect is among them."""
