@@ -128,7 +128,7 @@ Another model read these, and ran nothing.
 | A ring that has just emptied takes no long turn. | Incomplete. A gateway that never saw the ring at work in its drain can still give it one. |
 | The figures of the two runs of 84 rings. | Five statements were wrong or lacked a condition, and were corrected. |
 
-## The changes from `668cb575` to `d57e7a08`
+## The changes from `668cb575` to `f8b0f513`
 
 Another model, which wrote none of them, read each change to an existing test, a checker, the simulator, the manual and the README. It read little of the product's code, and few of the new tests.
 It ran every expected failure, the tests that it changed or added, and one seed of the simulator. It ran no record and no tester's script. Every other verdict comes from reading.
@@ -152,7 +152,7 @@ No other reader has checked its own changes, which are named below.
 | The lone loader's consent and the copies of records follow the product. | As strict. The simulator runs neither a gateway's copy of its streams nor its boot, so only other tests cover those fixes. |
 | A blank loader's unload is excused for every host that has had one of its stages. | Wider, and accepted. It is the stated limit, under the same conditions. |
 | Seed 154178563796 loses a confirmed record, and has no test. | It was run, and fails so. Its author's account, which was not traced, is a limit that 0.14.0 states. Accepted with doubt, since a wait might narrow it and was not tried. |
-| A crash that repeats on the same rows clears a ring's short stops. | Rejected at `d57e7a08`. A tester, a model, reports that a bad host then keeps its place while short answers finish, so the stated bound never applies. |
+| A crash that repeats on the same rows clears a ring's short stops. | Rejected at first, since a tester, a model, showed that a bad host kept its place. Accepted as `f8b0f513` narrowed it. The old test's demand stays as an expected failure, and a known issue names both remainders. |
 | `074a7d48`: the judge knows the gap that follows an accepted one. | Confirmed as strict. It is allowed only for a node that was lost, and excuses no bill. |
 | **Limits and arguments** | |
 | A copy of a running VM's memory counts as the same gateway. | Accepted. It sends the same bytes, and a gateway's word is promised to suffice. |
@@ -171,5 +171,5 @@ No other reader has checked its own changes, which are named below.
 | A loss of power leaves a gap in usage. | Confirmed only as the frozen promise's own limit. It is avoidable by syncing each batch, at the cost of the promise that a stalled disk stops no stream. |
 | **Known issues** | |
 | Each named test exists and fails as expected. | True. Two rows have no test, and say why. Two expected failures were not named, and now are. The row of a late log lacked `--keep`. |
-| Testers' latest finds. | At `d57e7a08`, these had neither a fix nor a row: that bad host, a flood that sheds tenants just within their shares, and keys that are lost when a later holder returns after `forget`. |
+| Testers' latest finds. | At `f8b0f513`, two had neither a fix nor a row: a flood that sheds tenants just within their shares, and keys that are lost when a later holder returns after `forget`. |
 | The tables. | Accepted with two doubts. A budget's half character is not in the first table, since the text is still the reference's. Nor is a rollback's missing copy, since a warning comes first and the source can be kept. |
