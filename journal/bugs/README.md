@@ -173,6 +173,7 @@ and not all of those have an entry.
 ## The store and its leader
 
 - [Accepting a clock's gap later looked like a restored backup](store/accepted-clock-gap-faked-a-restore.md)
+- [`forget` dropped a later log whose node was down](store/forget-drops-a-later-log-that-is-away.md)
 - [After a rotation, a start from an old disk disbelieved the later copy that it was reading](store/rotation-condemns-a-later-copy.md)
 - [`recover` could go on from less than the log that it had shown, and erase that log](store/recover-goes-on-from-less-than-it-offered.md)
 - [A recovery that another loader finished had no halt, no gap and no doubt about keys](store/cut-recovery-goes-on-in-silence.md)

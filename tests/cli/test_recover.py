@@ -269,12 +269,7 @@ def test_a_loader_that_dies_as_it_gives_up_the_lost_copies_still_halts(cluster, 
     wait_for(lambda: {"keys_awaited", "usage_gap"} <= {*cluster.problems()}, "the doubts")
 
 
-@pytest.mark.parametrize("dies_once", [False, True])
-def test_a_backup_on_the_other_loader_is_not_resumed_by_forgetting_the_holders(
-    cluster,
-    postgres,  # noqa: F811
-    dies_once,
-):
+def test_a_backup_on_the_other_loader_is_not_resumed_by_forgetting_the_holders(cluster, postgres):  # noqa: F811
     cluster.up(cluster.plan(ring("east", "h1 h2", 12)), "--store", url := postgres.database())
     wait_for(lambda: "the loader" not in cluster.json("status")["holders"], "three holders")
     backup = cluster.backup()
@@ -287,21 +282,11 @@ def test_a_backup_on_the_other_loader_is_not_resumed_by_forgetting_the_holders(
     for name in nodes:
         cluster.wipe(name)
     head_memo.path_of(Cluster(cluster.folder).id).unlink()
-    argv = (loader := cluster.node("loader")).argv
-    if dies_once:
-        loader.argv = [
-            sys.executable,
-            "-c",
-            DIES_AS_A_NEW_ERA_BEGINS,
-            *argv[argv.index("loader") :],
-        ]
     for name in "loader", *nodes:
         cluster.restart(name)
     wait_for(lambda: "awaiting_copies" in cluster.problems() and cluster.all_joined(), "the nodes")
     for name, role in nodes.items():
         cluster.run("forget", role, name, check=False)
-    if dies_once:
-        wait_for(lambda: not alive(loader.process), "the loader to die")
-        loader.argv = argv
-        cluster.restart("loader")
-    wait_for(lambda: "halted" in cluster.problems(), "the halt")
+    assert "has only a backup" in cluster.run("status", check=False).stdout
+    assert cluster.recover()["generations"] == [1]
+    wait_for(lambda: {"keys_awaited", "usage_gap"} <= {*cluster.problems()}, "the doubts")

@@ -81,7 +81,7 @@ def test_up_says_what_to_run_if_every_copy_is_lost(cluster, survivor):
         shutil.copytree(backup, state_dir, dirs_exist_ok=True)
     words = start_up(cluster, plan)
     assert cluster.stages() == []
-    assert words[0] == ("forget" if survivor == "a backup" else "recover")
+    assert words[0] == "recover"
     result = cluster.json("recover", *(["--yes"] if survivor == "a backup" else ["--plan", plan]))
     [generation] = result["generations"]
     assert (generation == 1, result["absent"]) == (survivor == "a backup", [])

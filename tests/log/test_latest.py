@@ -204,3 +204,30 @@ async def test_forgetting_the_holders_gives_up_no_later_log_that_another_node_ha
         await until(lambda: starting.done() or store.awaited() == ("agent c",))
         net.start("c")
         assert (await starting).lost and await payloads(store) == [b"confirmed"]
+
+
+@scene
+async def test_forgetting_a_backup_s_holders_keeps_the_later_log_of_a_node_that_is_down(net):
+    net.start("a", "b")
+    async with net.leader() as (store, writer):
+        await held_by(store, writer, LOADER, "a", "b")
+    restore = net.snapshot()
+    net.start("c")
+    async with net.leader() as (store, writer):
+        await held_by(store, writer, "a", "b", "c")
+        await net.kill("a", wipe=True)
+        await writer.append("journal", b"confirmed")
+    await net.kill("b", wipe=True)
+    await net.kill("c")
+    restore()
+    (net.disk / BACKUP).write_text("{}")
+    async with net.loader() as store:
+        starting = asyncio.create_task(lead(store))
+        await until(store.awaited)
+        store.forget("agent a")
+        store.forget("agent b")
+        await asyncio.wait([starting], timeout=1)
+        assert not starting.done() and "`ringserve recover`" in store.problems()[0].text
+        net.start("c")
+        await starting
+        assert await payloads(store) == [b"confirmed"]

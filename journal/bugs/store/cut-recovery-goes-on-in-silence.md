@@ -15,7 +15,7 @@ A restore into PostgreSQL notes the backup's last term in the table `log_restore
 a sound store halted after a `forget`. We had wanted a field in the era's first record, but 0.14.0 reads that as a bare list of holders.
 
 A second tester, a model, showed that the fix looked for a backup only in the term just before its own, so one more crash hid it
-(`cut-forget-resumes-a-backup-in-silence.py`). It now looks at every term since the journal's last record.
+(`cut-forget-resumes-a-backup-in-silence.py`). Both ended when [`forget` ceased to start a backup at all](forget-drops-a-later-log-that-is-away.md).
 
 **Test.** `test_a_loader_that_dies_as_it_gives_up_the_lost_copies_still_halts`, with no backup's file, and `test_a_backup_on_the_other_loader_is_not_resumed_by_forgetting_the_holders`.
 

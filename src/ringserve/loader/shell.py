@@ -550,8 +550,7 @@ class LoaderNode:
     ) -> None:
         folder = self._state_dir
         pending = await self._read_pending()
-        is_backup = not writer.restored.isdisjoint(writer.outline.terms_from(replay.index))
-        is_backup |= await self._files.call((folder / BACKUP).exists)
+        is_backup = await self._files.call((folder / BACKUP).exists)
         is_empty = not replay.state.sequence
         core = self._new_core(replay, writer.inherited)
         memo = head_memo.read(self._identity.cluster.id)

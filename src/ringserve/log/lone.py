@@ -23,6 +23,7 @@ from ringserve.log.messages import MAX_MESSAGE_BYTES, Idle, Leaving, Machine
 from ringserve.log.peers import Peer, Peers
 from ringserve.log.preview import Preview
 from ringserve.log.records import Latest, Record
+from ringserve.log.restore import BACKUP
 from ringserve.log.seals import Seals
 from ringserve.log.start import Start
 from ringserve.log.store import IDLE_S, Store
@@ -169,12 +170,20 @@ class LoneStore(Store):
 
     async def _serve_own_disk(self) -> NoReturn:
         while True:
-            job = partial(answer, self.reader.copy, await self._own_requests.get())
+            request = await self._own_requests.get()
             try:
-                said = await self.reader.call(job)
+                said = await self.reader.call(partial(answer, self.reader.copy, request))
+                if isinstance(request, Ask):  # Another loader may restore one during a start.
+                    self._peers.backup_terms = await self.reader.call(self._read_backup_terms)
             except StoreError as error:
                 said = Failed(str(error))
             self._advance(self._peers[LOADER], said)
+
+    def _read_backup_terms(self) -> set[int]:
+        if not Path(self.copy_location, BACKUP).exists():
+            return set()
+        # As first read, since a start then continues the copy with any later records.
+        return self._peers.backup_terms or {self.reader.copy.outline().own[-1].term}
 
     async def _tick(self) -> NoReturn:
         idled_at = -math.inf

@@ -76,6 +76,8 @@ class Peers(dict[str, Peer]):
         self.seals = seals
         self.out: list[tuple[str, Request]] = []
         self.forgotten: set[str] = set()
+        self.backup_terms: set[int] = set()
+        """The last term of each backup that has been restored to the loader's disk."""
         self.knew_better: set[str] = set()
         """The nodes that have ended the last term by showing a later log."""
         self.enrolled: frozenset[str] | None = None

@@ -74,9 +74,10 @@ class PostgresStore(LoneStore):
 
     async def start(self) -> Writer:
         self._beating = asyncio.create_task(self._beat())
-        writer = await until_one_ends(super().start(), self._yield_to_a_leader())
-        writer.restored = await self.reader.call(partial(restored_terms, self.reader.copy))
-        return writer
+        return await until_one_ends(super().start(), self._yield_to_a_leader())
+
+    def _read_backup_terms(self) -> set[int]:
+        return restored_terms(self.reader.copy)
 
     async def _yield_to_a_leader(self) -> NoReturn:
         """A turn that was won on a former primary would keep its nodes from the leader for ever."""

@@ -28,6 +28,12 @@ def of_start(start: Start) -> Iterator[Problem]:
             "the loader's disk has no log, and no node has shown a copy; start the nodes, run "
             "`ringserve init` for a new cluster, or `ringserve recover` if every copy is destroyed"
         )
+    elif start.awaited and start.has_only_a_backup:
+        text = (
+            f"the loader has only a backup, and waits for the log's copies on "
+            f"{', '.join(start.awaited)}; start every node, or run `ringserve recover` if most "
+            "copies are destroyed"
+        )
     elif start.awaited:
         text = f"the loader waits for the log's copies on {', '.join(start.awaited)}; {MEND}"
     else:

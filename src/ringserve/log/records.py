@@ -125,9 +125,6 @@ class Outline:
         """Whether a confirmed record is missing that no operator has declared lost."""
         return position.era >= self.own[-1].era and not self.has(position)
 
-    def terms_from(self, index: int) -> set[int]:
-        return {self.at(index).term, *(record.term for record in self.own if record.index > index)}
-
     def eras_after(self, index: int) -> list[int]:
         """Those with which later terms began, as one does that starts without its copies."""
         began = (r for old, r in pairwise(self.own) if r.term > old.term and r.era > old.era)

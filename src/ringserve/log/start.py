@@ -51,6 +51,8 @@ class Start:
         self.source: Peer | None = None
         """The disk in reach that has the latest log, until the start gives up or goes on."""
         self.latest = Latest()
+        self.has_only_a_backup = False
+        """That is the latest log in reach. A node that it does not name may have a later one."""
         self._seen = Latest().rank, LOADER
         """The latest log that has been in reach, and whose it is."""
         own = peers[LOADER]
@@ -85,6 +87,7 @@ class Start:
         if holders.named == {LOADER}:  # It needs no node, so it could start before any has dialled.
             witnesses |= peers.knew_better - heard.keys()
         self.witnesses = tuple(sorted(witnesses))
+        self.has_only_a_backup = source is own and best.own[-1].term in peers.backup_terms
         self.awaited = self._awaited(holders, heard, witnesses) if source else (LOADER,)
         if source and best.rank >= self._seen[0]:
             self._seen = best.rank, source.name
@@ -125,6 +128,8 @@ class Start:
         unheard = self._unheard(holders, heard)
         # A log that names only the loader's disk may have gone on there, whatever a node has of it.
         unheard = unheard - {LOADER} or unheard
+        if self.has_only_a_backup:  # Only `recover` may give up nodes that nobody has named.
+            return tuple(sorted(unheard | witnesses))
         forgotten = self._peers.forgotten
         # With most holders destroyed, a survivor may well know of records that it never got.
         is_lost = unheard and unheard <= forgotten

@@ -72,8 +72,6 @@ class Writer:
         """The last index before this term."""
         self.lost = False
         """An operator let this term start without copies that may have had confirmed records."""
-        self.restored: set[int] = set()
-        """The last term of each backup that any loader has put in a shared store."""
         self.cold_at = 0
         """The Unix time of the replicated store's last cold start that may follow a restore."""
         self.away: tuple[str, ...] = ()
