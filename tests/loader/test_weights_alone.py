@@ -285,8 +285,9 @@ def test_a_slow_canary_does_not_undo_a_later_unload_of_the_canary(world):
     assert "a later call" in why(world.ship("b", FIRST, share=0.5, age_s=15))
 
 
-def test_a_canary_s_swap_of_a_host_and_a_standby_leaves_the_other_side_its_standby(world):
-    finish(world, world.save(plan("a", PAIR, "h3")))
+@pytest.mark.parametrize("standbys", ["h3", "h3 h4"])
+def test_a_canary_s_swap_of_a_host_and_a_standby_leaves_the_other_side_its_standby(world, standbys):
+    finish(world, world.save(plan("a", PAIR, standbys)))
     finish(world, canary := world.ship("b", FIRST, share=0.1))
     assert isinstance(world.ask(op.Amend(plan("b", {"east": "h1 h3"}, "h2"), PIN)), op.Saved)
     world.ask(op.Abort(canary.generation))

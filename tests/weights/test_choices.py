@@ -7,6 +7,7 @@ from ringserve.backends.inventory import Inventory, Piece
 from ringserve.protocol.weights import Chunk, Route, Share, Shares
 from ringserve.weights.choices import FINAL_S, Choices, Miss, Search, Stored, to_prune
 from ringserve.weights.stock import Report, Stock
+from tests.known.marks import known
 
 URL = "s3://bucket/v7"
 PIECES = Piece(0, 0, 10, "first", 0), Piece(0, 10, 10, "second", 1)
@@ -114,3 +115,12 @@ def test_a_slow_host_is_asked_before_any_origin_and_first_once_the_other_has_fai
     choices.missed(search, choices.next_supplier(search, 60), miss, "", 60, 60)
     assert choices.next_supplier(search, 60).name == "b"
     assert choices.next_supplier(Search(PIECES[0]), 60).name == "b"
+
+
+@known("a host that has missed once is never timed again")
+def test_one_broken_link_does_not_send_a_host_back_to_a_slow_one_for_good():
+    pass_on(choices := at_depth_two(), "b", 1000)
+    search = Search(PIECES[0])
+    choices.missed(search, choices.next_supplier(search, 60), Miss.SILENT, "", 60, 60)
+    pass_on(choices, "b", 1000, since=60)
+    assert choices.next_supplier(Search(PIECES[0]), 3600).name == "a"

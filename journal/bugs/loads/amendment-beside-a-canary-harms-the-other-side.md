@@ -4,7 +4,7 @@ Found by an independent tester, a model: `fix-loads`, `amendment-beside-a-canary
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| The amendment swapped a host with the standby. The serving ring got its own host as its standby, and later stayed down beside an idle one | Standbys were copied, but moves were not | A ring takes none of its own hosts as a standby, and then keeps those that it had |
+| The amendment swapped a host with the standby. The serving ring got its own host as its standby, and later stayed down beside an idle one | Standbys were copied, but moves were not | A ring takes none of its own hosts as a standby, and then keeps those of its own that the amendment still uses. Our first mend kept removed ones too (`removed-standby-stays-beside-a-canary.py`) |
 | An amendment failed and was undone, but its limits stayed on the serving generation | The undoing changed only the canary | It goes through the same function as the amendment |
 | A slow `load --hold` started a canary again after a later `unload` of it. 0.14.0 does so too | `unload` noted a choice only for the main generation | It notes the canary's too |
 

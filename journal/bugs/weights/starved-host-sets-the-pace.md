@@ -15,3 +15,6 @@ With real helper processes, a chain of four and a proxy that held the second to 
 
 **Cost.** A host whose own disk or link is slow tries up to two more hosts. The pieces under way still come from the slow one. A chain's first host has no substitute, since that would be a second copy from the origin.
 A sender of 0.14.0 is never timed, and one above 100 MB/s is kept.
+
+**What is left.** A tester, a model, showed two cases (`one-miss-returns-to-the-slow-host.py`), in which a fetch took about 69 s in place of 33. One reset of the link to the faster host marks it as the slowest for good.
+And a host that also fetches slowly passes bytes on as they come, so it is never timed. No fix was tried. `test_one_broken_link_does_not_send_a_host_back_to_a_slow_one_for_good` is expected to fail.

@@ -155,12 +155,13 @@ def _with_settings(target: Target, before: Plan, after: Plan) -> Target:
         reload.pop("dead_rings", None)
     had = {ring.name: ring.standby for ring in before.rings}
     standbys = {r.name: r.standby for r in after.rings if r.standby != had.get(r.name)}
+    used = {ring.name: ring.hosts + ring.standby for ring in after.rings}
 
     def with_standbys(ring: Ring) -> Ring:
-        """Where `after` has made a standby of one of its hosts, it keeps those that it had."""
+        """Where `after` has made a standby of one of its hosts, it keeps those still in use."""
         new = standbys.get(ring.name, ring.standby)
         spare = [host for host in new if host not in ring.hosts]
-        kept = ring.standby if len(spare) < len(new) else ()
+        kept = [host for host in ring.standby if host in used[ring.name] and len(spare) < len(new)]
         return replace(ring, standby=tuple(dict.fromkeys((*spare, *kept))))
 
     def changed(plan: Plan) -> Plan:
