@@ -122,7 +122,7 @@ def amend(intent: Intent, plan: Plan, written: Plan, *, serves: bool) -> Intent:
         before = intent.canary_before or (intent.canary if serves else None)
         if before and set(before.ring_names) == set(amended.ring_names):
             before = None
-        intent = _beside_canary(intent, plan)
+        intent = _beside_canary(intent, amended)
         return replace(intent, canary=amended, canary_before=before and _on_hosts_of(before, plan))
     good, queued = intent.good, intent.queued
     if queued and queued.follows == "plan":  # A loader of 0.14.0 would start it as it stands.
@@ -131,7 +131,7 @@ def amend(intent: Intent, plan: Plan, written: Plan, *, serves: bool) -> Intent:
     assert intent.newest
     if good and good.generation != amended.generation and amended.follows == "plan":
         # The operator did not choose these weights, and their failure must not undo the amendment.
-        intent = _with_good(intent, _with_settings(good, intent.newest.plan, plan))
+        intent = _with_good(intent, _with_settings(good, intent.newest.plan, amended))
     if good is None or good.generation != amended.generation:
         return replace(intent, want=amended)
     if set(good.ring_names) == set(amended.ring_names):
@@ -139,29 +139,31 @@ def amend(intent: Intent, plan: Plan, written: Plan, *, serves: bool) -> Intent:
     return _with_good(replace(intent, want=amended), _on_hosts_of(good, plan))
 
 
-def _beside_canary(intent: Intent, plan: Plan) -> Intent:
-    """As a canary of weights alone gets this plan, its changed settings reach the other side."""
+def _beside_canary(intent: Intent, amended: Target) -> Intent:
+    """As a canary of weights alone becomes this, its changed settings reach the other side."""
     if not (canary := intent.canary) or canary.follows != "plan":
         return intent
-    want, good = (t and _with_settings(t, canary.plan, plan) for t in (intent.want, intent.good))
+    want, good = (t and _with_settings(t, canary.plan, amended) for t in (intent.want, intent.good))
     return replace(_with_good(intent, good) if good else intent, want=want)
 
 
-def _with_settings(target: Target, before: Plan, after: Plan) -> Target:
-    """The target, with the limits, reload settings and standbys that `after` has changed."""
+def _with_settings(target: Target, before: Plan, amended: Target) -> Target:
+    """The target, with the limits, reload settings and standbys that an amendment has changed."""
+    after = amended.plan
     limits = dict(asdict(after.limits).items() - asdict(before.limits).items())
     reload = dict(asdict(after.reload).items() - asdict(before.reload).items())
     if after.reload.dead_rings >= len(target.plan.rings):
         reload.pop("dead_rings", None)
     had = {ring.name: ring.standby for ring in before.rings}
     standbys = {r.name: r.standby for r in after.rings if r.standby != had.get(r.name)}
-    used = {ring.name: ring.hosts + ring.standby for ring in after.rings}
+    rings = after.rings + amended.written.rings  # Only the written plan has its moves yet.
+    used = {host for ring in rings for host in ring.hosts + ring.standby}
 
     def with_standbys(ring: Ring) -> Ring:
         """Where `after` has made a standby of one of its hosts, it keeps those still in use."""
         new = standbys.get(ring.name, ring.standby)
         spare = [host for host in new if host not in ring.hosts]
-        kept = [host for host in ring.standby if host in used[ring.name] and len(spare) < len(new)]
+        kept = [host for host in ring.standby if host in used and len(spare) < len(new)]
         return replace(ring, standby=tuple(dict.fromkeys((*spare, *kept))))
 
     def changed(plan: Plan) -> Plan:
@@ -180,7 +182,7 @@ def _on_hosts_of(way_back: Target, plan: Plan) -> Target:
 def fail_canary(intent: Intent) -> Intent:
     """Undo its amendment, or with none under way, end it."""
     if intent.canary_before:
-        intent = _beside_canary(intent, intent.canary_before.plan)
+        intent = _beside_canary(intent, intent.canary_before)
     return replace(intent, canary=intent.canary_before, canary_before=None)
 
 
