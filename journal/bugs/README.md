@@ -548,6 +548,7 @@ and not all of those have an entry.
 - [Conversations that return in a fixed order all missed a full cache](admission/fixed-order-misses-the-tier.md)
 - [A stream whose connection broke was decoded again](admission/cut-stream-is-decoded-again.md)
 - [The one door sheds tenants that are within their shares](admission/one-door-sheds-the-wrong-tenants.md)
+- [A flood takes the shares of many tenants](admission/a-flood-takes-the-shares-of-many.md)
 - [A burst of short prompts froze the head](admission/burst-freezes-head.md)
 - [A canary doubled a tenant's limits](admission/canary-doubles-limits.md)
 - [Choices of a long cached prompt froze the head](admission/choices-of-long-prompts-freeze-head.md)

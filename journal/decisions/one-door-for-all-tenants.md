@@ -120,6 +120,42 @@ These are two seeds that the tuning did not use, with `668cb575` first:
 so either few wait long or more wait less. The old wait was K45. With `LATE_QUEUES` at 2.4 in place of 1.6, one simulated seed was 87% good with a p99 first token of 27 s, where it is 81% and 19 s.
 That was not taken, since it lengthens a wait that the manual states.
 
+## Greedy tenants
+
+A shut door [gave its room to whoever asked most often](../bugs/admission/a-flood-takes-the-shares-of-many.md). Now the head divides all that it has let in by max-min fairness, on what the tenants asked for.
+A tenant that has had over 1.25 times its part, and 5% of the whole beyond it, gets a prompt in only when no other waits. That holds only behind a shut door, while the ring reads at least 75% of what it could.
+
+These are from [`door_shares.py`](../experiments/door_shares.py), before and after, on one seed that the tuning did not use:
+
+| Beside a flood | Their prompts refused, % | The flood's part, %; its fair part | Prompts read a second | ... on time |
+|---|---|---|---|---|
+| 40 tenants, in pairs | 33; 13 | 36; 13; 2 to 5 | 3.13; 2.96 | 2.72; 2.69 |
+| 40, at random | 28; 18 | 30; 14; 2 | 3.05; 2.84 | 1.96; 1.98 |
+| 40, at 0.7 of their shares | 10; 9 | 40; 38; 33 | 3.12; 3.07 | 2.42; 2.32 |
+| 8, at random | 23; 14 | 35; 20; 11 to 15 | 3.02; 2.77 | 2.23; 2.15 |
+
+The door's own cases follow, at a load of 3,200. The 5% was chosen after seeds 21 and 22. Runs with a star predate counting later turns apart, which changed nothing in three cases that were repeated.
+
+| Good tokens/s, before; after | Seeds 21/22 | Seeds 31/32, not used in tuning |
+|---|---|---|
+| Overload, 1,000 tenants | 4,141/4,248; 4,084/4,333* | 4,333; 4,445 |
+| Overload, 8 tenants | | 4,266; 4,251 |
+| A crowd of 1,000 | 4,066/3,757; 4,006/3,755* | |
+| Overload, 8 tenants beside a pool of 300 | 3,863/3,776; **3,071**/3,985* | 3,867/3,682; 4,022/3,699* |
+| 8 steady tenants beside that pool | | The same: 2,860/2,854 |
+| 8 tenants, a slow stage and stalls: all tokens/s, since none is good | | 1,997/1,967; **1,877/1,878** |
+
+So the slow ring serves 5% less. In the run with 3,071 the door opened a second time, and it is not known whether this rule makes that likelier.
+`door_neighbours.py` still has no refusal, on one seed. With one tenant nothing changes.
+
+| What lost ([patch](../experiments/door_greedy_variants.patch)) | Why |
+|---|---|
+| One rule in place of the 80%: no tenant below the fair level is shed | The forty had 1 to 3% refused, but the prompts on time fell from 2.47 a second to 1.12 |
+| A greedy tenant may find a short queue | The flood kept 20 to 23% of the ring |
+| It is held back at an open door too | The overloads took over 20 s to end, where they take 15 |
+| Its later turns are held back like its new conversations | Among 1,000 tenants, later turns were 33% good |
+| No 5% beyond its part | The forty did better, but 1,000 tenants had 8% fewer good tokens |
+
 ## What stands in the way
 
 - **The door needs 10 s to tell a pool from an overload, and tries again after 30 s.** Both let in late prompts, which are most of the late ones that remain. Later turns are refused while those are read.

@@ -15,6 +15,21 @@ def refused(requests):
     return [request for request in requests if request.ended]
 
 
+def flood_beside_forty(start_s, end_s, flood_per_s=7, **fields):
+    """The forty ask for nearly all of the ring. Return the flood's and their prompts of a time."""
+    ring, many = Pipeline(2, step_s=0.004, row_s=2.65e-4), []
+    flood, began = ring.offer(flood_per_s, end_s, 1000, 4, tenant="flood", **fields), ring.now
+    for number in range(3 * end_s):
+        pair = number // 2
+        ring.after(pair / 1.5, lambda t: many.append(ring.ask(1000, 4, tenant=t)), f"t{pair % 40}")
+    ring.run(end_s + 60)
+    return [[r for r in each if r.arrived > began + start_s] for each in (flood, many)]
+
+
+def read(requests):
+    return sum(each.finished for each in requests)
+
+
 def play(ring, random, options):
     """Requests with shared prefixes from three tenants, among cancels and broken links."""
     openings = [random.choices(range(256), k=random.randint(0, 80)) for _ in range(3)]

@@ -4,7 +4,7 @@ A prompt is on time if it and the others in its line can all meet their deadline
 late, and gets what the others leave. It is refused if it would wait for longer than the `door`
 allows, whether for time or for room in the cache. A small tenant has a line of its own, and is not
 shed while all that it asks for is small. Nor is a tenant whose `demand` is modest, even in bursts.
-So a flood gets neither refused.
+So a flood gets neither refused. A greedy tenant is shed before all others.
 """
 
 import math
@@ -90,10 +90,15 @@ class Admission:
         found_s = wait_s * bool(own.sessions)
         longest_s = door.longest_wait_s(work.pace.budget.limits, found_s, now, is_modest=is_modest)
         shed_s = shed_wait_s(work.pace.budget.limits, is_new=is_new)
-        if is_shed and is_late and line is not own:
+        if is_shed and self._gives_way(session):
+            wait_s, shed_s = max(wait_s, self._line_s), 0
+        elif is_shed and is_late and line is not own:
             wait_s = max(wait_s, self._line_s)
         is_soon = wait_s <= (shed_s if is_shed else longest_s)
         if is_soon and self._has_room(session, limits, shed_s if door.is_shut else longest_s):
+            work.devices.demand.let_in(
+                tenant.name, work.pace.rows_for(session), is_later=not is_new
+            )
             return None
         work.devices.demand.found_no_room(session.most_rows * is_soon)
         work.devices.door = door
@@ -105,6 +110,13 @@ class Admission:
         work = self._work
         owed = shares.owed_rows_per_s(work.devices, work.tenants, tenant, work.pace)
         return work.devices.demand.is_modest(tenant.name, owed) and not tenant.is_slowed
+
+    def _gives_way(self, new: Session) -> bool:
+        """A conversation that is in the cache may go on. It is cheap, and it was let in before."""
+        tenant, demand, is_later = new.tenant, self._work.devices.demand, new.request.later_turn
+        if is_later and (new.sent or new.lent_rows):
+            return False
+        return demand.is_greedy(tenant.name, tenant.share.weight, is_later=is_later)
 
     def _is_on_time(
         self, new: Session, queue: Line, limits: Limits, now: float, *, sheds: bool

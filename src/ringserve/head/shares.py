@@ -113,8 +113,9 @@ def _press(
     top_speed = SURE_SPEED * pace.most_rows_per_s
     queued = sum(wants[name].weight for name in waiting.queues)
     is_crowded = any(tenant.is_slowed for tenant in devices.tenants)  # Then streams make room.
-    for recent in (waiting.use, devices.demand):
-        recent.tick(top_speed if is_crowded else pace.prefill_rows_per_s, now)
+    room = top_speed if is_crowded else pace.prefill_rows_per_s
+    waiting.use.tick(room, now)
+    devices.demand.tick(room, devices.prefilled.per_s(now), now)
     devices.flex.use.tick(math.inf, now)  # Flex work has no line, so all its tenants take turns.
     waiting.step_rows = pace.full_step_rows
     for name, queue in waiting.queues.items():
