@@ -287,6 +287,6 @@ def test_a_backup_on_the_other_loader_is_not_resumed_by_forgetting_the_holders(c
     wait_for(lambda: "awaiting_copies" in cluster.problems() and cluster.all_joined(), "the nodes")
     for name, role in nodes.items():
         cluster.run("forget", role, name, check=False)
-    assert "has only a backup" in cluster.run("status", check=False).stdout
+    assert "has a backup" in cluster.run("status", check=False).stdout
     assert cluster.recover()["generations"] == [1]
     wait_for(lambda: {"keys_awaited", "usage_gap"} <= {*cluster.problems()}, "the doubts")

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 from contextlib import closing
+from functools import partial
 
 import pytest
 import uvloop
@@ -12,7 +13,7 @@ from ringserve.log.copy import Copy
 from ringserve.log.errors import StoreError
 from ringserve.log.holders import LOADER
 from ringserve.log.records import PAGE_BYTES
-from ringserve.log.restore import BACKUP, take_backup
+from ringserve.log.restore import BACKUP, is_restored, take_backup
 from tests.log.network import Network, end, held_by, lead, payloads, play, scene, until
 from tests.log.stores import CLUSTER_ID
 from tests.postgres import postgres  # noqa: F401
@@ -75,6 +76,7 @@ def test_a_backup_is_restored_into_an_empty_database(tmp_path, postgres):  # noq
         net.location = postgres.database()
         async with net.leader() as (store, writer):
             assert await payloads(store) == [*JOURNAL, b"later"], "the holders are the later"
+            assert not await store.reader.call(partial(is_restored, store.reader.copy))
         await net.kill("a", "b", "c", wipe=True)
         net.location = postgres.database()
         async with net.loader() as store:
@@ -206,8 +208,7 @@ async def test_forgetting_the_holders_gives_up_no_later_log_that_another_node_ha
         assert (await starting).lost and await payloads(store) == [b"confirmed"]
 
 
-@scene
-async def test_forgetting_a_backup_s_holders_keeps_the_later_log_of_a_node_that_is_down(net):
+async def forgets_a_backup_s_holders(net, has_stale_copy):
     net.start("a", "b")
     async with net.leader() as (store, writer):
         await held_by(store, writer, LOADER, "a", "b")
@@ -215,19 +216,32 @@ async def test_forgetting_a_backup_s_holders_keeps_the_later_log_of_a_node_that_
     net.start("c")
     async with net.leader() as (store, writer):
         await held_by(store, writer, "a", "b", "c")
-        await net.kill("a", wipe=True)
+        await until(lambda: store._peers["agent a"].extent.last >= writer.position.index)
+        await net.kill("a", wipe=not has_stale_copy)
         await writer.append("journal", b"confirmed")
     await net.kill("b", wipe=True)
     await net.kill("c")
     restore()
     (net.disk / BACKUP).write_text("{}")
+    net.start(*["a"] * has_stale_copy)
     async with net.loader() as store:
         starting = asyncio.create_task(lead(store))
-        await until(store.awaited)
-        store.forget("agent a")
-        store.forget("agent b")
+        await until(lambda: store.awaited() and store.latest().is_own != has_stale_copy)
+        before = store.latest().rank
+        for name in "bc" if has_stale_copy else "ab":
+            store.forget(f"agent {name}")
         await asyncio.wait([starting], timeout=1)
         assert not starting.done() and "`ringserve recover`" in store.problems()[0].text
         net.start("c")
+        await until(lambda: store.latest().rank > before)
+        store.give_up()
         await starting
         assert await payloads(store) == [b"confirmed"]
+
+
+@pytest.mark.parametrize("has_stale_copy", [False, True])
+def test_forgetting_a_backup_s_holders_keeps_the_later_log_of_a_node_that_is_down(
+    tmp_path, has_stale_copy
+):
+    test = partial(forgets_a_backup_s_holders, has_stale_copy=has_stale_copy)
+    uvloop.run(play(test, Network(tmp_path)))

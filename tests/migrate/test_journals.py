@@ -218,6 +218,7 @@ def test_a_journal_that_0_10_0_had_recovered_gives_the_same_state_and_serves(cas
     then, now = msgspec.msgpack.decode(state, type=State), world.replayed()
     for ring in now._every_ring():
         ring.dismissed = frozenset()  # 0.10.0's state had no such field.
+    now.written_at = 0  # Nor this one.
     assert now == replace(then, sequence=then.sequence + 1, forgiven_term=term)
     assert set(at_rest(world)) == {"b", "c"} and world.term > term
 

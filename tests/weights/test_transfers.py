@@ -7,6 +7,7 @@ import socket
 from contextlib import ExitStack, closing
 from itertools import count
 from types import SimpleNamespace
+from unittest.mock import MagicMock, Mock
 
 import pytest
 from msgspec.msgpack import Decoder
@@ -17,10 +18,11 @@ from ringserve.backends.stand_in import write_model
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity, LinkError
-from ringserve.protocol.weights import Chunk, Shares, Supply, Want
+from ringserve.protocol.weights import Chunk, Share, Shares, Supply, Want
 from ringserve.weights.arrival import Arrival
-from ringserve.weights.choices import PATIENT_STEPS, Supplier
+from ringserve.weights.choices import PATIENT_STEPS, Miss, Supplier
 from ringserve.weights.depot import Depot, Place
+from ringserve.weights.fetch import Fetch
 from ringserve.weights.messages import Setup
 from ringserve.weights.peers import Peers
 from ringserve.weights.pipe import Pipe, invitation
@@ -59,6 +61,24 @@ async def test_a_host_reads_the_bare_url_once_the_plan_s_credentials_are_refused
     async with some_hosts(tmp_path) as hosts, asyncio.timeout(60):
         folder = await hosts.fetch("a", web.model, web.pin, [1], private_url=expired)
         assert not lacks(folder, web.pin, [1])
+
+
+@in_a_loop
+async def test_a_404_for_the_bare_url_does_not_hide_the_refusal(web):
+    def admits(request):
+        web.refusal = 403 if "Authorization" in request.headers else 404
+
+    web.admits, expired = admits, web.model.replace("//", "//user:expired@")
+    async with asyncio.timeout(60):
+        fetch = Fetch(
+            1,
+            Share(1, web.model, web.pin, frozenset([1]), private_url=expired),
+            Mock(),
+            MagicMock(),
+        )
+        arrival = next(iter(fetch._arrivals.values()))
+        miss, cause = await fetch._ask(Supplier("url", web.model), arrival)
+    assert miss is Miss.SILENT and "403" in cause
 
 
 @in_a_loop

@@ -9,7 +9,7 @@ if the backup was on a loader that did not have the turn.
 **Cause.** A successor knew from the log that copies had been given up. But it halted only if it had the backup's file, an empty journal, or the consent in its own memory.
 
 **Fix.** Both facts are now in the store. An era that `recover` begins has an odd number, and one that `forget` begins an even one. A leader halts if an odd era began after the journal's last record.
-A restore into PostgreSQL notes the backup's last term in the table `log_restored`. The flags in memory are gone.
+A restore into PostgreSQL makes the table `log_restored`. The flags in memory are gone.
 
 **A wrong guess.** Our first fix halted after any era that was cut short, and on PostgreSQL after any start without most copies. It passed both scripts, but 9 of 200 simulated runs failed:
 a sound store halted after a `forget`. We had wanted a field in the era's first record, but 0.14.0 reads that as a bare list of holders.

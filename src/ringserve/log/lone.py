@@ -174,16 +174,13 @@ class LoneStore(Store):
             try:
                 said = await self.reader.call(partial(answer, self.reader.copy, request))
                 if isinstance(request, Ask):  # Another loader may restore one during a start.
-                    self._peers.backup_terms = await self.reader.call(self._read_backup_terms)
+                    self._peers.has_backup = await self.reader.call(self._has_backup)
             except StoreError as error:
                 said = Failed(str(error))
             self._advance(self._peers[LOADER], said)
 
-    def _read_backup_terms(self) -> set[int]:
-        if not Path(self.copy_location, BACKUP).exists():
-            return set()
-        # As first read, since a start then continues the copy with any later records.
-        return self._peers.backup_terms or {self.reader.copy.outline().own[-1].term}
+    def _has_backup(self) -> bool:
+        return Path(self.copy_location, BACKUP).exists()
 
     async def _tick(self) -> NoReturn:
         idled_at = -math.inf

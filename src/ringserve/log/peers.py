@@ -76,8 +76,8 @@ class Peers(dict[str, Peer]):
         self.seals = seals
         self.out: list[tuple[str, Request]] = []
         self.forgotten: set[str] = set()
-        self.backup_terms: set[int] = set()
-        """The last term of each backup that has been restored to the loader's disk."""
+        self.has_backup = False
+        """A backup has been restored to the loader's disk, and no term has begun since."""
         self.knew_better: set[str] = set()
         """The nodes that have ended the last term by showing a later log."""
         self.enrolled: frozenset[str] | None = None

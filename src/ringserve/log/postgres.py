@@ -16,7 +16,7 @@ from ringserve.log.election import POLL_S, TAKEOVER_S, Lead
 from ringserve.log.errors import DeposedError, StoreError
 from ringserve.log.etcd.peers import Summary
 from ringserve.log.lone import LoneStore
-from ringserve.log.restore import restored_terms, take_backup
+from ringserve.log.restore import end_restore, is_restored, take_backup
 from ringserve.log.writer import Writer
 from ringserve.protocol.handshake import Hello, Identity
 from ringserve.protocol.link import Link
@@ -74,10 +74,13 @@ class PostgresStore(LoneStore):
 
     async def start(self) -> Writer:
         self._beating = asyncio.create_task(self._beat())
-        return await until_one_ends(super().start(), self._yield_to_a_leader())
+        writer = await until_one_ends(super().start(), self._yield_to_a_leader())
+        if self._peers.has_backup:
+            await self.reader.call(partial(end_restore, self.reader.copy))
+        return writer
 
-    def _read_backup_terms(self) -> set[int]:
-        return restored_terms(self.reader.copy)
+    def _has_backup(self) -> bool:
+        return is_restored(self.reader.copy)
 
     async def _yield_to_a_leader(self) -> NoReturn:
         """A turn that was won on a former primary would keep its nodes from the leader for ever."""

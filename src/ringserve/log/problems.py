@@ -28,9 +28,9 @@ def of_start(start: Start) -> Iterator[Problem]:
             "the loader's disk has no log, and no node has shown a copy; start the nodes, run "
             "`ringserve init` for a new cluster, or `ringserve recover` if every copy is destroyed"
         )
-    elif start.awaited and start.has_only_a_backup:
+    elif start.awaited and start.has_backup:
         text = (
-            f"the loader has only a backup, and waits for the log's copies on "
+            f"the loader has a backup, and waits for the log's copies on "
             f"{', '.join(start.awaited)}; start every node, or run `ringserve recover` if most "
             "copies are destroyed"
         )

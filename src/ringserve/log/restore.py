@@ -12,7 +12,7 @@ from ringserve.log.records import Row
 BACKUP = "backup.json"
 """A backup has this file. It goes once that copy of the log has caught up, or was halted."""
 RESTORED = "log_restored"
-"""The table of restored backups' last terms. It tells the loaders that lack that file."""
+"""An empty table that stands for that file, so that all of a shared store's loaders know."""
 
 log = logging.getLogger(__name__)
 
@@ -34,11 +34,15 @@ def take_backup(folder: Path, own: Copy) -> None:
             ) from error
 
 
-def restored_terms(own: Copy) -> set[int]:
+def is_restored(own: Copy) -> bool:
     with own.transaction():
-        has_any = own.database.has_table(RESTORED)
-        rows = own.database.execute(f"SELECT term FROM {RESTORED}") if has_any else []
-    return {term for (term,) in rows}
+        return own.database.has_table(RESTORED)
+
+
+def end_restore(own: Copy) -> None:
+    """Once a term has begun, the log has caught up or shows that it could not."""
+    with own.transaction(0):
+        own.database.execute(f"DROP TABLE IF EXISTS {RESTORED}")
 
 
 def _take_if_later(backup: Copy, own: Copy) -> None:
@@ -54,8 +58,7 @@ def _take_if_later(backup: Copy, own: Copy) -> None:
             while rows := _page(backup, after, extent.last):
                 own.write(extent, after, rows)
                 after = rows[-1].index
-            own.database.execute(f"CREATE TABLE IF NOT EXISTS {RESTORED} (term BIGINT)")
-            own.database.execute(f"INSERT INTO {RESTORED} VALUES (?)", (theirs.own[-1].term,))
+            own.database.execute(f"CREATE TABLE IF NOT EXISTS {RESTORED} ()")
     log.warning("the store now has the log of the backup in %s", backup.database.path)
 
 

@@ -51,12 +51,15 @@ class Start:
         self.source: Peer | None = None
         """The disk in reach that has the latest log, until the start gives up or goes on."""
         self.latest = Latest()
-        self.has_only_a_backup = False
-        """That is the latest log in reach. A node that it does not name may have a later one."""
         self._seen = Latest().rank, LOADER
         """The latest log that has been in reach, and whose it is."""
         own = peers[LOADER]
         own.outline, own.failure = None, ""
+
+    @property
+    def has_backup(self) -> bool:
+        """Then a node that no log in reach names may have a later one."""
+        return self._peers.has_backup
 
     def step(self, now: float) -> Started | None:
         """Call it after every event, and now and then. Raises `StoreError` for the own disk."""
@@ -87,7 +90,6 @@ class Start:
         if holders.named == {LOADER}:  # It needs no node, so it could start before any has dialled.
             witnesses |= peers.knew_better - heard.keys()
         self.witnesses = tuple(sorted(witnesses))
-        self.has_only_a_backup = source is own and best.own[-1].term in peers.backup_terms
         self.awaited = self._awaited(holders, heard, witnesses) if source else (LOADER,)
         if source and best.rank >= self._seen[0]:
             self._seen = best.rank, source.name
@@ -128,7 +130,7 @@ class Start:
         unheard = self._unheard(holders, heard)
         # A log that names only the loader's disk may have gone on there, whatever a node has of it.
         unheard = unheard - {LOADER} or unheard
-        if self.has_only_a_backup:  # Only `recover` may give up nodes that nobody has named.
+        if self.has_backup:  # Only `recover` may give up nodes that nobody has named.
             return tuple(sorted(unheard | witnesses))
         forgotten = self._peers.forgotten
         # With most holders destroyed, a survivor may well know of records that it never got.

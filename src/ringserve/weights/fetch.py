@@ -320,7 +320,7 @@ class Fetch:
                 raise
             try:
                 await self._download_from(supplier.name, supplier, arrival)
-            except RefusedError:
+            except (RefusedError, MissingError):  # A private source may hide its files.
                 raise refusal from None
 
     async def _download_from(self, url: str, supplier: Supplier, arrival: Arrival) -> None:
