@@ -237,6 +237,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [What the first fixes of 0.15.0 cost](measurements/cost-of-the-first-fixes.md) | 2027-01-10 |  |
 | [One ring at 0.15.0, beside 0.14.0](measurements/ring-0.15.0.md) | 2027-01-10 |  |
 | [The cell at its limits](measurements/the-cell-at-its-limits.md) | 2027-01-10 | 84 rings, before and after the speed work of 0.15.0 |
+| [What the later fixes of 0.15.0 cost](measurements/cost-of-the-later-fixes.md) | 2027-01-11 | Two reloads, an overload, `streams` and `saturate` |
 
 ## Reviews
 
