@@ -39,5 +39,5 @@ agent which steps the stage held is not exact either: it holds up to three, and 
 
 **The excuse was too wide.** At first any finished answer renewed it. A tester, a model, gave one host a back end that crashed on long prompts (`bad-host-ends-sound-requests.py`): 173 sound requests got 500s
 beside an idle standby, where 0.14.0 moves the stage in 4 s. Now only the first eight ended requests are excused, until ten minutes pass with no crash
-(`test_a_host_that_crashes_only_on_long_prompts_is_not_excused_for_ever`). The script's stage now moves after 7 s, but 24 requests fail first, so it still exits with 1. And more fatal prompts than that spend a standby again, which is a known issue.
+(`test_a_host_that_crashes_only_on_long_prompts_is_not_excused_for_ever`). The script's stage now moves after 7 s, but 24 requests fail first, so it still exits with 1. In one of a later tester's three runs the stage had not moved after 71 s and 10 errors, which was not traced. And more fatal prompts than that spend a standby again, which is a known issue.
 Only a move can tell the two cases apart. Excusing again once the crashes have followed the stage was not built.

@@ -22,6 +22,7 @@ bugs, what held, and the leads that were left. [The bugs' entries](../../bugs/RE
 | [`fix-streams`](fix-streams/FINDS.md) | The later fixes to resumed streams, schemas, the door and `status` | 5 |
 | [`fix-loads`](fix-loads/FINDS.md) | Superseded generations, gateways' reboots, canaries and URLs' credentials | 7 |
 | [`fix-later`](fix-later/FINDS.md) | The mends of those finds, kept tokens, the ledger's pace and chains of weights | 6 |
+| [`fix-last`](fix-last/FINDS.md) | The mends of those, and a second reading of the tests that they changed | 2 |
 
 A script takes the program from `RINGSERVE`. It exits with 1 if its bug shows, 0 if the product is right, and 2 if its harness failed.
 `--control` leaves the trigger out. Some take 0.14.0's from `RINGSERVE_OLD`, and their ports from `PORTS`.
