@@ -130,9 +130,8 @@ class Start:
         unheard = self._unheard(holders, heard)
         # A log that names only the loader's disk may have gone on there, whatever a node has of it.
         unheard = unheard - {LOADER} or unheard
-        if self.has_backup:  # Only `recover` may give up nodes that nobody has named.
-            return tuple(sorted(unheard | witnesses))
-        forgotten = self._peers.forgotten
+        # With a backup, only `recover` may give up nodes that nobody has named.
+        forgotten = set() if self.has_backup else self._peers.forgotten
         # With most holders destroyed, a survivor may well know of records that it never got.
         is_lost = unheard and unheard <= forgotten
         return () if is_lost else tuple(sorted((unheard | witnesses) - forgotten))
